@@ -50,9 +50,13 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
                 return;
             }
             ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
-            read.submit(
-                    () -> CheckedRead.run(() -> readNewSnapshot(replica, request, read)),
-                    outcome -> callback.accept(finishRead(replica, request, outcome)));
+            read.submit(() -> CheckedRead.run(() -> readNewSnapshot(replica, request, read)), outcome -> {
+                if (outcome.driftCause() != null) {
+                    replica.reportDrift(outcome.driftCause());
+                }
+                replica.confirmNoMissedUpdate(
+                        isComplete -> callback.accept(finishRead(replica, request, outcome.value(), isComplete)));
+            });
         });
     }
 
@@ -113,14 +117,13 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
         };
     }
 
-    private Reply finishRead(BaseReplica replica, ReadRequest request, CheckedRead<ReadOutcome> checkedRead) {
-        if (checkedRead.driftCause() != null) {
-            replica.reportDrift(checkedRead.driftCause());
-        }
-        ReadOutcome outcome = checkedRead.value();
+    private Reply finishRead(
+            BaseReplica replica, ReadRequest request, @Nullable ReadOutcome outcome, boolean isComplete) {
         Reply reply;
         if (outcome == null || replica.isClosed()) {
             reply = Reply.createUnavailable("its replica stopped serving during the read");
+        } else if (!isComplete) {
+            reply = Reply.createUnavailable("no majority of its replicas confirmed the read");
         } else if (replica.isPlanStale(request.tableId(), request.schemaVersion())) {
             reply = new Reply.Failure(RequestException.createStaleSchema(request.tableId()));
         } else {

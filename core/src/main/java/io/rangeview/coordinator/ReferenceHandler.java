@@ -79,7 +79,11 @@ record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replacedValues
                 return new Reply.Failure(omission.createRefusal(schema.getSchema(), viewRead.tableId()));
             }
         };
-        replica.readSnapshot(read, reader, reply -> checkedCallback.accept(refuseIfClosed(reply)));
+        replica.readSnapshot(
+                read,
+                reader,
+                reply -> replica.confirmNoMissedUpdate(
+                        isComplete -> checkedCallback.accept(refuseIfClosed(isComplete ? reply : null))));
     }
 
     /** The replica that answered the {@link RangeRequest.CellRead} may have lagged, or not have held the row's range. */

@@ -4,7 +4,6 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.job.Job;
-import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.Map;
@@ -69,12 +68,9 @@ public final class JobRunner {
         isTickScheduled = false;
         ClusterMetadata metadata = metadataSupplier.get();
         phasesByJobId.entrySet().removeIf(entry -> suspendIfEnded(metadata.findJob(entry.getKey()), entry.getValue()));
-        boolean hasOperatorRepair = metadata.jobs().stream()
-                .anyMatch(job ->
-                        job.getKind() == JobKind.REPAIR && !job.isAutomatic() && job.state() == JobState.RUNNING);
         for (Job job : metadata.jobs()) {
             boolean isRunnable = job.state() == JobState.RUNNING
-                    && !(job.isAutomatic() && hasOperatorRepair)
+                    && metadata.jobs().stream().noneMatch(other -> other.suspendsJob(job))
                     && (!job.getKind().hasDriver() || metadataService.getLeaderId() == runtime.nodeId())
                     && !metadata.ranges().isEmpty();
             if (isRunnable && !job.isPhaseFinishedBy(runtime.nodeId())) {

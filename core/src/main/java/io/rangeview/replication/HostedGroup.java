@@ -33,6 +33,7 @@ final class HostedGroup implements RaftGroup {
     private final StateMachineNotifier notifier;
     private final CommittedEntryLoader loader;
     private final RaftNode node;
+    private final ExpiryBarrier expiryBarrier = new ExpiryBarrier();
     private final QuorumWait quorumWait;
     private long appliedIndex;
     private long durableIndex;
@@ -70,6 +71,8 @@ final class HostedGroup implements RaftGroup {
                 quorumWait::isExcused);
         node.setFailureDetector(host.availability()::hasFailed);
         node.setDiskStallDetector(host.availability()::isDiskStalled);
+        node.setReadBarrier(
+                () -> expiryBarrier.getIndex(host.runtime().clusterClock().getTimeMicros()));
         quorumWait.verifySoleVoter(node);
         appliedIndex = applied.index();
         durableIndex = applied.index();
@@ -133,6 +136,11 @@ final class HostedGroup implements RaftGroup {
     @Override
     public long getUncommittedBytes() {
         return node.getUncommittedBytes();
+    }
+
+    @Override
+    public void addExpiryBarrier(long index, long timeMicros) {
+        expiryBarrier.addEntry(index, timeMicros);
     }
 
     @Override

@@ -41,6 +41,9 @@ public interface RaftGroup {
      */
     long propose(byte[] command);
 
+    /** Reports that the proposed entry at {@code index} tests expiries at {@code timeMicros}. Reads of a later second wait for it. */
+    void addExpiryBarrier(long index, long timeMicros);
+
     /** Returns the size of the entries after the commit index, by which the caller limits its proposals. */
     long getUncommittedBytes();
 

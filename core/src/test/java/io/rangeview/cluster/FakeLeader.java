@@ -39,6 +39,9 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     public void reportMismatch() {}
 
     @Override
+    public void addExpiryBarrier(long index, long timeMicros) {}
+
+    @Override
     public boolean isVerified() {
         return true;
     }

@@ -16,7 +16,13 @@ import java.util.List;
 final class LeadershipConfirmations {
     private static final int MAX_PENDING_REQUESTS = 256;
 
-    private record Request(long requesterId, long requestId, long round, long confirmingId, boolean isVerification) {}
+    private record Request(
+            long requesterId,
+            long requestId,
+            long round,
+            long confirmingId,
+            long minCommitIndex,
+            boolean isVerification) {}
 
     private final Replica replica;
     private final MemberTable members;
@@ -31,11 +37,16 @@ final class LeadershipConfirmations {
     }
 
     void addRead(long requesterId, long requestId, boolean isVerified) {
-        addRequest(new Request(requesterId, requestId, round + 1, isVerified ? requesterId : Replica.NO_NODE, false));
+        // Until an entry of this term is committed, the commit index may be behind an earlier leader's.
+        // A barrier of an earlier term may be beyond the log.
+        long minCommitIndex =
+                Math.max(termStartIndex, Math.min(replica.readBarrier.getAsLong(), replica.log.getLastIndex()));
+        addRequest(new Request(
+                requesterId, requestId, round + 1, isVerified ? requesterId : Replica.NO_NODE, minCommitIndex, false));
     }
 
     void addVerification(long requesterId, long requestId) {
-        addRequest(new Request(requesterId, requestId, round + 1, Replica.NO_NODE, true));
+        addRequest(new Request(requesterId, requestId, round + 1, Replica.NO_NODE, 0, true));
     }
 
     long startRound() {
@@ -72,10 +83,9 @@ final class LeadershipConfirmations {
     }
 
     private boolean isAnswerable(Request request) {
-        // Until an entry of this term is committed, the commit index may be behind an earlier leader's.
         boolean isReady = request.isVerification()
                 ? members.computeRequiredRound() >= request.round()
-                : replica.log.getCommitIndex() >= termStartIndex;
+                : replica.log.getCommitIndex() >= request.minCommitIndex();
         return isReady && members.computeQuorumRound(request.confirmingId()) >= request.round();
     }
 

@@ -3,6 +3,7 @@ package io.rangeview.raft;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,11 @@ public final class RaftNode {
      */
     public void setDiskStallDetector(LongPredicate isDiskStalled) {
         replica.isDiskStalled = isDiskStalled;
+    }
+
+    /** Sets the index of an entry that a leader must commit before it answers a read that arrives now. */
+    public void setReadBarrier(LongSupplier readBarrier) {
+        replica.readBarrier = readBarrier;
     }
 
     /** Returns the size of the entries in memory. */

@@ -3,6 +3,7 @@ package io.rangeview.raft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ final class Replica {
     LongPredicate hasFailed = _ -> false;
     /** See {@link RaftNode#setDiskStallDetector}. */
     LongPredicate isDiskStalled = _ -> false;
+
+    LongSupplier readBarrier = () -> 0;
 
     private final List<WithheldMessage> withheldMessages = new ArrayList<>();
     private HardState hardState;

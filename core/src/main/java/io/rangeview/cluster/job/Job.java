@@ -61,6 +61,26 @@ public record Job(
         return isAutomatic && getKind() == JobKind.REBUILD;
     }
 
+    /** Returns whether this job replaces the automatic rebuilds of its ranges when its first phase ends. */
+    public boolean coversRebuilds() {
+        return isOperatorRepair() && !specification.isDryRun() && specification.viewId() == JobSpecification.ALL_VIEWS;
+    }
+
+    /** Views may answer wrongly until an automatic rebuild ends, so it yields only to a repair that is about to replace it. */
+    public boolean suspendsJob(Job other) {
+        if (state != JobState.RUNNING || !isOperatorRepair() || !other.isAutomatic) {
+            return false;
+        }
+        return !other.isAutomaticRebuild()
+                || (coversRebuilds()
+                        && phase == 0
+                        && other.specification.getRanges().stream().allMatch(specification::containsRange));
+    }
+
+    private boolean isOperatorRepair() {
+        return getKind() == JobKind.REPAIR && !isAutomatic;
+    }
+
     public boolean isPhaseFinishedBy(long nodeId) {
         if (getKind().hasDriver()) {
             return progress.values().stream().anyMatch(JobProgress::isFinished);

@@ -175,7 +175,7 @@ record JobScheduler(MetadataDraft draft) {
      * records their ranges as drifted, in case it does not finish. */
     private void cancelCoveredRebuilds(Job job) {
         JobSpecification specification = job.specification();
-        if (!coversRebuilds(job) || job.phase() != 0) {
+        if (!job.coversRebuilds() || job.phase() != 0) {
             return;
         }
         for (Job other : draft.jobs) {
@@ -207,7 +207,7 @@ record JobScheduler(MetadataDraft draft) {
 
     /** Starts the rebuilds that {@code job} has replaced, if any, because it has stopped scanning the views. */
     void restartCoveredRebuilds(Job job) {
-        if (!coversRebuilds(job) || job.phase() == 0 || draft.formatVersion == 1) {
+        if (!job.coversRebuilds() || job.phase() == 0 || draft.formatVersion == 1) {
             return;
         }
         BitSet ranges = new BitSet();
@@ -215,13 +215,6 @@ record JobScheduler(MetadataDraft draft) {
         if (!ranges.isEmpty()) {
             startAutomaticRebuild(ranges);
         }
-    }
-
-    private static boolean coversRebuilds(Job job) {
-        return job.getKind() == JobKind.REPAIR
-                && !job.isAutomatic()
-                && !job.specification().isDryRun()
-                && job.specification().viewId() == JobSpecification.ALL_VIEWS;
     }
 
     private boolean isUnfinished(long jobId) {

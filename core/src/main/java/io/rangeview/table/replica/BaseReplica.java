@@ -68,6 +68,10 @@ public final class BaseReplica {
     private boolean hasSkippedCleanup;
     private boolean hasSkippedDeleteStep;
     private volatile long failedIndex;
+
+    /** The last {@link MissedUpdates} candidate that the store may hold. */
+    private volatile long lastCandidateIndex;
+
     private long requestedIndex;
     private boolean isClosed;
 
@@ -257,6 +261,11 @@ public final class BaseReplica {
         });
     }
 
+    /** Waits until no store snapshot that was opened between {@link #confirmFreshness} and this call can lack an update. */
+    public void confirmNoMissedUpdate(IndexWaiters.Callback callback) {
+        verifier.awaitVerified(lastCandidateIndex, callback);
+    }
+
     /** The first step of {@link #confirmFreshness}, for a caller that may wait longer. A failure gives a negative index. */
     public void requestReadIndex(LongConsumer callback) {
         getRaftGroup().requestReadIndex(callback);
@@ -392,6 +401,7 @@ public final class BaseReplica {
                     .postponeSweep(skippedIndex)
                     .applyEntries(entries, writes, isTimeUp);
             pendingDeletes.prepareStoreWrite();
+            MissedUpdates.findLastCandidate(batch.record()).ifPresent(index -> lastCandidateIndex = index);
             return batch;
         } catch (DriftException | DecodingException failure) {
             failedIndex = state.getPosition().index() + 1;

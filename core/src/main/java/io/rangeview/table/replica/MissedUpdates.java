@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,15 @@ final class MissedUpdates {
                 candidateIndexes.add(index);
             }
         }
+    }
+
+    static OptionalLong findLastCandidate(ChangeLogRecord record) {
+        for (long index = record.getLastIndex(); index >= record.firstIndex(); index--) {
+            if (isCandidate(record.getEntry(index))) {
+                return OptionalLong.of(index);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** Returns the last candidate below {@code index}, or an upper bound of it for an entry before the latest batch. */

@@ -103,7 +103,8 @@ public final class WriteProposer {
         // A logged batch is checked before it is logged, and must be applied afterwards.
         boolean isRefusable = write.kind() != WriteKind.BATCH_LOG && write.kind() != WriteKind.BATCH_PART;
         BitSet refusedViewRanges = isRefusable ? environment.loads().drawRefusedViewRanges() : null;
-        byte[] command = Command.encodeWrite(getLeaderTimeMicros(), id, write, refusedViewRanges);
+        long timeMicros = getLeaderTimeMicros();
+        byte[] command = Command.encodeWrite(timeMicros, id, write, refusedViewRanges);
         long index = propose(command);
         if (index < 0) {
             callback.accept(createRetry(RequestException.Kind.UNAVAILABLE, "its leadership is being transferred"));
@@ -117,6 +118,9 @@ public final class WriteProposer {
                             index,
                             callback));
             addPendingBytes(write.payload().length);
+            if (write.kind() == WriteKind.CONDITIONAL) {
+                replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
+            }
             replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());
         }
     }

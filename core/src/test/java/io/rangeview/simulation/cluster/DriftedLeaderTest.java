@@ -11,6 +11,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -39,6 +40,39 @@ final class DriftedLeaderTest {
 
         assertThat(result.isApplied()).isFalse();
         assertThat(result.rows().getFirst()).containsExactly(Values.encodeInt(2));
+    }
+
+    @Test
+    void queuedReadShowsNoWriteWithoutItsPredecessor() {
+        cluster.allowDrift();
+        List<CompletableFuture<Integer>> rowCounts = new ArrayList<>();
+
+        cluster.callNode(findLeaderIndex(), node -> {
+            for (int index = 0; index < 2000; index++) {
+                rowCounts.add(node.getDatabase()
+                        .read(cluster.createScan(0, Shipments.TABLE))
+                        .handle((result, _) -> result == null ? -1 : result.rowCount()));
+            }
+            return rowCounts.getFirst().thenCompose(_ -> {
+                node.getFaultInjector().skipWrites(1);
+                return CompletableFuture.allOf(
+                        node.getDatabase().write(insertStops(1)),
+                        node.getDatabase().write(insertStops(2, 3)));
+            });
+        });
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(rowCounts.stream().map(CompletableFuture::resultNow).distinct())
+                .contains(0, 3)
+                .doesNotContain(2);
+    }
+
+    private static PartitionWrite insertStops(int... stops) {
+        List<RowOperation> inserts = IntStream.of(stops)
+                .<RowOperation>mapToObj(
+                        stop -> new RowOperation.Upsert(List.of(Values.encodeInt(stop)), true, List.of()))
+                .toList();
+        return new PartitionWrite(Shipments.TABLE.id(), 1, KEY, inserts, WriteTimestamp.NONE, true);
     }
 
     private int findLeaderIndex() {

@@ -65,6 +65,32 @@ final class PausedRebuildTest {
         assertThat(listJobs(machine, JobKind.REPAIR, JobState.DONE)).hasSizeGreaterThan(initialCount + 1);
     }
 
+    @Test
+    void rebuildsAfterDriftWhileARepairWaitsForAPausedBuild() {
+        ScriptedCluster repairing = new ScriptedCluster(3, Duration.ofDays(1), List.of(TABLE));
+        for (int stop = 0; stop < ROW_COUNT; stop++) {
+            repairing.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, "north")));
+        }
+        Machine machine = repairing.getMachine(0);
+        repairing.getCluster().getMachines().forEach(other -> other.callNode(PausedRebuildTest::delayCopies));
+        repairing.callNode(0, node -> node.getDatabase().changeSchema(schema -> schema.withTable(VIEW)));
+        for (MetadataCommand command : List.of(
+                new MetadataCommand.SetJobState(
+                        listJobs(machine, JobKind.BUILD, JobState.RUNNING)
+                                .getFirst()
+                                .id(),
+                        JobState.PAUSED),
+                new MetadataCommand.StartJob(new JobSpecification(JobKind.REPAIR, VIEW.id(), 0, 0, false)),
+                new MetadataCommand.ReportDriftedReplica(machine.getDisk().getNodeId(), 0))) {
+            repairing.callNode(0, node -> node.getMetadataService().submit(command));
+        }
+
+        repairing.runFor(Duration.ofSeconds(30));
+
+        assertThat(listJobs(machine, JobKind.REPAIR, JobState.RUNNING)).anyMatch(job -> !job.isAutomatic());
+        assertThat(listJobs(machine, JobKind.REBUILD, JobState.DONE)).hasSize(1);
+    }
+
     private static List<Job> listJobs(Machine machine, JobKind kind, JobState state) {
         return machine.getMetadata().jobs().stream()
                 .filter(job -> job.getKind() == kind && job.state() == state)

@@ -85,7 +85,12 @@ final class ScriptedCluster {
 
     /** Returns the row count of a table or view with every acknowledged write, preferably from the machine's replica. */
     int countRows(int machineIndex, Table table) {
-        ReadRequest request = new ReadRequest(
+        ReadRequest request = createScan(machineIndex, table);
+        return callNode(machineIndex, node -> node.getDatabase().read(request)).rowCount();
+    }
+
+    ReadRequest createScan(int machineIndex, Table table) {
+        return new ReadRequest(
                 table.id(),
                 getMachine(machineIndex).getMetadata().schema().version(),
                 RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE),
@@ -93,7 +98,6 @@ final class ScriptedCluster {
                 List.of(),
                 Integer.MAX_VALUE,
                 true);
-        return callNode(machineIndex, node -> node.getDatabase().read(request)).rowCount();
     }
 
     <T> T callNode(int machineIndex, Function<Node, CompletableFuture<T>> call) {

@@ -1,0 +1,60 @@
+package io.rangeview.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.Condition;
+import io.rangeview.request.ConditionResult;
+import io.rangeview.request.Conditions;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.Shipments;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LeaseRenewalTest {
+    private static final List<byte[]> KEY = List.of(Values.encodeInt(1));
+    private static final Table VIEW = Shipments.createDriverView(Shipments.TABLE.id() + 1);
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3, Duration.ofDays(1), List.of(Shipments.TABLE, VIEW));
+
+    @ParameterizedTest(name = "readsView = {0}")
+    @ValueSource(booleans = {false, true})
+    void readAfterTheExpirySeesAnUncommittedRenewal(boolean readsView) {
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        advanceToMillisOfSecond(900);
+        cluster.getCluster()
+                .getMachines()
+                .forEach(machine -> machine.getDisk().setLatencyNanos(TimeUnit.MILLISECONDS.toNanos(300)));
+        PartitionWrite renewal = new PartitionWrite(
+                        Shipments.TABLE.id(), 1, KEY, createAssignment(600), WriteTimestamp.NONE, true)
+                .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of()));
+        CompletableFuture<ConditionResult> result = cluster.callNode(
+                0, node -> CompletableFuture.completedFuture(node.getDatabase().writeIf(renewal)));
+        advanceToMillisOfSecond(20);
+        assertThat(result).isNotDone();
+
+        int rowCount = cluster.countRows(1, readsView ? VIEW : Shipments.TABLE);
+
+        assertThat(cluster.callNode(0, _ -> result).isApplied()).isTrue();
+        assertThat(rowCount).isOne();
+    }
+
+    private void advanceToMillisOfSecond(int millis) {
+        long nowMicros =
+                cluster.getMachine(0).getProcess().getShard(0).clusterClock().getTimeMicros();
+        cluster.runFor(Duration.ofMillis(Math.floorMod(millis - nowMicros / 1000, 1000)));
+    }
+
+    private static List<RowOperation> createAssignment(int ttlSeconds) {
+        var assignment = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(7));
+        return List.of(new RowOperation.Upsert(KEY, false, List.of(assignment), List.of(), ttlSeconds));
+    }
+}
