@@ -11,6 +11,6 @@ The simulation had shown this before, and the injection was changed instead (fd9
 
 **Rejected.** Hashing the refusal instead would miss those that are not recorded, such as one for view lag.
 
-**Test.** `OutcomeChainTest`.
+**Tests.** `IgnoredRefusalTest` and `OutcomeChainTest`.
 
 **Cost.** One hash for each write without effect. Chains of earlier formats are unchanged.
