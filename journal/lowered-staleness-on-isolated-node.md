@@ -16,3 +16,9 @@ gives a view of that name a lower bound is committed, but gets `WriteTimeout`, a
 **Tests.** `OldViewKeyTest`.
 
 **Cost.** While a node is down, or was just removed in its absence, lowering a raised bound times out for up to the former bound. It takes two schema versions, and the schema has one more field.
+
+## Bounds below the default
+
+An independent model tester (clocks) then saw in the code that a decrease from 8 s or less waited for no node. Every decrease is now recorded.
+`OldViewKeyTest.boundBelowTheDefaultIsNotAcknowledgedWhileAnIsolatedNodeServesOldRows` shows it. While a node is down, such a statement now gets `WriteTimeout` for
+about 10 s. Dropping a view with a bound of up to 8 s still records nothing.

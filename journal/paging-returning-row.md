@@ -1,7 +1,7 @@
 # A row that left its view partition and returned was on two pages
 
 **Found by** the model-written history checker: once in 18,961 paged reads, and again in 9,457 of a run that paged only that view.
-A return after over 10 s or 512 KiB of other deletes was a known issue.
+A return after over 10 s or 512 KiB of other deletes was a known issue. An independent model tester (history) showed it with 40 rows and no delay.
 
 **How it showed.** A read of 128 ms returned base row `(0, 1)` on both of its pages, under two values of the view's clustering key.
 

@@ -29,5 +29,16 @@ sync would lower the limit too, and refuse writes that succeed today.
 almost as much as a write. Declining before the read enters the worker queue gave 6, 4, 3 in the partition, and letting one slow decline end the
 first round of all reads for a second gave 19, 9, 6.
 
+**Waiting longer does not help a `SERIAL` read** within its request timeout of 1.8 s. These are single runs of seed 1, all but the first with 4 s for a read index. None was kept:
+the Java driver gives up after 2 s, and waiting reads slow the load.
+
+| | Failed reads, of 100 | Started writes |
+| --- | --- | --- |
+| Unchanged | 79 | 464 |
+| It waits 1.75 s at one replica, without attempts at the others | 71 | 339 |
+| It waits 1.75 s, and urgent probes are 400 ms apart | 73 | 385 |
+| Its wait and timeout are 3 s | 36 | 254 |
+| They are 6 s; the last reads may not have ended | 0 | 201 |
+
 **Cost.** After one slow attempt, a read may get a replica that is up to `max_staleness` behind although the third is fresher. With one
 reachable peer, a node does not notice that its own link is slow.

@@ -192,8 +192,7 @@ public final class Schema {
             newNextTableId = Math.max(newNextTableId, table.id() + 1);
             Table oldTable = findTable(table.id());
             if (oldTable != null
-                    && (!oldTable.hasSamePlans(table)
-                            || isRaisedBoundLowered(oldTable, getMaxStalenessMillis(table)))) {
+                    && (!oldTable.hasSamePlans(table) || isBoundLowered(oldTable, getMaxStalenessMillis(table)))) {
                 newPlanVersions.put(table.id(), version + 1);
             } else if (planVersions.containsKey(table.id())) {
                 newPlanVersions.put(table.id(), getPlanVersion(table.id()));
@@ -307,7 +306,7 @@ public final class Schema {
         Map<String, StalenessDecrease> newDecreases = new HashMap<>(stalenessDecreases);
         for (Table view : views) {
             String name = view.getQualifiedName();
-            if (!StagedTables.isStaged(view) && isRaisedBoundLowered(view, newMillisByName.getOrDefault(name, 0L))) {
+            if (!StagedTables.isStaged(view) && isBoundLowered(view, newMillisByName.getOrDefault(name, 0L))) {
                 StalenessDecrease earlier = newDecreases.get(name);
                 long formerMillis = Math.max(getMaxStalenessMillis(view), earlier == null ? 0 : earlier.formerMillis());
                 newDecreases.put(name, new StalenessDecrease(version + 1, formerMillis));
@@ -319,8 +318,9 @@ public final class Schema {
         return newDecreases;
     }
 
-    private static boolean isRaisedBoundLowered(Table oldTable, long newMillis) {
-        return getMaxStalenessMillis(oldTable) > Math.max(newMillis, DEFAULT_MAX_STALENESS_MILLIS);
+    /** @param newMillis 0 for a dropped view, which counts as the default */
+    private static boolean isBoundLowered(Table oldTable, long newMillis) {
+        return getMaxStalenessMillis(oldTable) > (newMillis == 0 ? DEFAULT_MAX_STALENESS_MILLIS : newMillis);
     }
 
     /** Returns 0 for a base table. */

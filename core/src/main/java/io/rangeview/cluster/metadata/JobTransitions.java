@@ -17,6 +17,7 @@ import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that start, control and report on jobs, including schema changes, which start and cancel builds. */
@@ -90,7 +91,11 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
             return CommandResult.createRefusal("job " + jobId + " has ended as " + job.state());
         }
         if (state != JobState.CANCELLED) {
-            scheduler.replaceJob(job.withState(state == JobState.PAUSED ? JobState.PAUSED : JobState.QUEUED));
+            // A rebuild's reports state that replicas are ready, which they may have ceased to be during the pause.
+            boolean hasOutdatedReports =
+                    job.getKind() == JobKind.REBUILD && job.state() == JobState.PAUSED && draft.formatVersion > 1;
+            Job currentJob = hasOutdatedReports ? clearProgress(job) : job;
+            scheduler.replaceJob(currentJob.withState(state == JobState.PAUSED ? JobState.PAUSED : JobState.QUEUED));
             if (state == JobState.PAUSED) {
                 scheduler.restartCoveredRebuilds(job);
             }
@@ -103,6 +108,20 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         scheduler.advanceJobs();
         scheduler.advanceJobs();
         return CommandResult.ACCEPTED;
+    }
+
+    private static Job clearProgress(Job job) {
+        return new Job(
+                job.id(),
+                job.specification(),
+                job.isAutomatic(),
+                job.state(),
+                job.phase(),
+                Map.of(),
+                job.startedAtMillis(),
+                0,
+                job.earlierTotals(),
+                null);
     }
 
     CommandResult recordProgress(ReportJobProgress report) {

@@ -87,6 +87,19 @@ final class OldViewKeyTest {
                 .isEmpty();
     }
 
+    @Test
+    void boundBelowTheDefaultIsNotAcknowledgedWhileAnIsolatedNodeServesOldRows() {
+        cluster.getCluster().getNetwork().isolate(reader.getAddress());
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThatThrownBy(() -> cluster.waitFor(setMaxStaleness(Duration.ofSeconds(1))))
+                .hasMessageContaining("former max_staleness of 8 s");
+
+        cluster.runFor(Duration.ofSeconds(13));
+        assertThat(cluster.getCluster().getLatestMetadata().schema().getStalenessDecreases())
+                .isEmpty();
+    }
+
     private void moveRows() {
         cluster.runFor(Duration.ofSeconds(3));
         cluster.writeRows(writer, ROW_COUNT, NEW_DRIVER, 10);
