@@ -16,7 +16,8 @@ Each range delete scanned all tombstones, and each removal decoded the list. A s
 
 ## Fix
 
-After 16 such statements, an entry builds an index (`RangeTombstoneSet`, `ListValueIndex`). The tombstones are decoded only for an operation that needs them.
+After 16 such statements, an entry builds an index (`RangeTombstoneSet`, `ListValueIndex`). The tombstones are read only for an operation that needs them;
+skipping just their decoding still failed requests on real nodes.
 No outcome changes. An upsert still scans the tombstones, and a range delete those with higher timestamps.
 
 ## Test

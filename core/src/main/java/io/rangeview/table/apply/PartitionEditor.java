@@ -46,7 +46,8 @@ final class PartitionEditor {
     private final List<PendingDelete.Remainder> unfinishedDeletes = new ArrayList<>(0);
     private final List<PendingDelete.Remainder> rangeDeletes = new ArrayList<>(0);
     private final List<UpsertedRow> upsertedRows = new ArrayList<>(1);
-    private final byte @Nullable [] oldHeaderRecord;
+    private byte @Nullable [] oldHeaderRecord;
+    private boolean isHeaderRead;
 
     /** Null until an operation needs it. A step that only rewrites rows has an editor for each. */
     private @Nullable PartitionHeader header;
@@ -72,8 +73,6 @@ final class PartitionEditor {
         this.table = table;
         this.partitionPrefix = partitionPrefix;
         this.leaderTimeMicros = leaderTimeMicros;
-        this.oldHeaderRecord = table.getTable().clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
-        buffer.getBudget().chargeBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
     }
 
     /**
@@ -82,6 +81,7 @@ final class PartitionEditor {
      * @throws RequestException if the write is refused
      */
     void applyWrite(PartitionWrite write, WriteKind writeKind, WriteOrder order) {
+        readHeaderRecord();
         kind = writeKind;
         refusals = order.refusals();
         for (RowOperation operation : write.operations()) {
@@ -217,7 +217,9 @@ final class PartitionEditor {
             buffer.getBudget().releaseBytes(row.finishCharges());
             consumer.accept(row);
         }
-        buffer.getBudget().releaseBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
+        if (isHeaderRead) {
+            buffer.getBudget().releaseBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
+        }
     }
 
     /**
@@ -248,6 +250,7 @@ final class PartitionEditor {
         return RowKeys.getPartitionHeaderKey(partitionPrefix);
     }
 
+    /** Returns null, as {@link #encodeHeader} does, if no operation has needed the header. */
     byte @Nullable [] getOldHeaderRecord() {
         return oldHeaderRecord;
     }
@@ -259,8 +262,17 @@ final class PartitionEditor {
         return header == null ? oldHeaderRecord : header.encode();
     }
 
+    private void readHeaderRecord() {
+        if (!isHeaderRead) {
+            isHeaderRead = true;
+            oldHeaderRecord = table.getTable().clusteringKey().isEmpty() ? null : buffer.getRecord(getHeaderKey());
+            buffer.getBudget().chargeBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
+        }
+    }
+
     private PartitionHeader loadHeader() {
         if (header == null) {
+            readHeaderRecord();
             header = PartitionHeader.decode(oldHeaderRecord);
         }
         return header;
