@@ -2,9 +2,9 @@ package io.rangeview.cli.command;
 
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.console.InputText;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
-import io.rangeview.cli.transfer.InputText;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.security.TrustedAuthorities;

@@ -6,7 +6,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.CqlConnectionArguments;
-import io.rangeview.cli.transfer.InputText;
+import io.rangeview.cli.console.InputText;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;

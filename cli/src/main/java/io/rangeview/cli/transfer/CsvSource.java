@@ -2,6 +2,7 @@ package io.rangeview.cli.transfer;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.cli.console.InputText;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;

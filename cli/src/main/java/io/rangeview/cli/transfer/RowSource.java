@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import io.rangeview.cli.console.InputText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

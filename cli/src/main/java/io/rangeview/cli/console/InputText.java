@@ -1,4 +1,4 @@
-package io.rangeview.cli.transfer;
+package io.rangeview.cli.console;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** Decodes an input file. Invalid bytes become an unpaired surrogate, so that only their own line is rejected. */
 public final class InputText {
-    static final String INVALID_BYTES_MESSAGE =
+    public static final String INVALID_BYTES_MESSAGE =
             "it has bytes that are not valid in the file's encoding; pass that with --encoding, such as windows-1252";
 
     private static final char INVALID_BYTES_MARKER = '\udc00';
