@@ -97,11 +97,31 @@ public final class ClusterClient {
 
     /** Returns the job when it is done, failed or cancelled. */
     public JobStatus waitUntilJobEnds(long jobId, Duration timeout) throws InterruptedException {
+        return waitForJob(jobId, timeout, client -> client.getJob(jobId));
+    }
+
+    private JobStatus waitForJob(long jobId, Duration timeout, Function<ClusterClient, JobStatus> readJob)
+            throws InterruptedException {
         return waitForValue(
                 "job " + jobId + " ends",
                 timeout,
-                client -> client.getJob(jobId),
+                readJob,
                 job -> job.hasEnded() ? Optional.empty() : Optional.of(JobReports.describeProgress(job)));
+    }
+
+    /** Waits without a timeout. It throws if the id of {@code startedJob} comes to name another job. */
+    public JobStatus waitUntilJobEnds(JobStatus startedJob) throws InterruptedException {
+        return waitForJob(startedJob.id(), Poller.NO_TIMEOUT, client -> {
+            JobStatus job = client.getJob(startedJob.id());
+            if (job.startTimeMillis() != startedJob.startTimeMillis()
+                    || !job.kind().equals(startedJob.kind())) {
+                throw new AdminException(
+                        HttpURLConnection.HTTP_GONE,
+                        "job " + job.id() + " (" + startedJob.kind()
+                                + ") was lost in a rollback or recovery of the metadata, and another job has its id; start it again");
+            }
+            return job;
+        });
     }
 
     public static Optional<String> findHealthProblem(ClusterStatus status) {

@@ -6,7 +6,6 @@ import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.ConnectionArguments;
-import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.console.Quantities;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,9 +36,9 @@ abstract class BackupJobCommand extends BaseCommand {
     public final Integer call() throws IOException, InterruptedException {
         checkOptions();
         ClusterClient client = connection.createClusterClient();
-        long jobId = startJob(client.connectToLiveNode()).id();
-        getErrorOutput().println("Started job " + jobId + "; it continues if this command is interrupted.");
-        JobStatus job = client.waitUntilJobEnds(jobId, Poller.NO_TIMEOUT);
+        JobStatus startedJob = startJob(client.connectToLiveNode());
+        getErrorOutput().println("Started job " + startedJob.id() + "; it continues if this command is interrupted.");
+        JobStatus job = client.waitUntilJobEnds(startedJob);
         if (isJson) {
             printJson(new Result(
                     job.id(),

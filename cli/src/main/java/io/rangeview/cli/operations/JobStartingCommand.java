@@ -10,7 +10,6 @@ import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.command.RangeInterval;
-import io.rangeview.cli.console.Poller;
 import java.io.IOException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +41,9 @@ abstract class JobStartingCommand extends BaseCommand {
                 ranges == null ? null : ranges.lastRange(),
                 isDryRun);
         ClusterClient client = connection.createClusterClient();
-        long jobId = startJob.apply(client.connectToLiveNode(), request).id();
-        getErrorOutput().println("Started job " + jobId + "; it continues if this command is interrupted.");
-        JobStatus job = client.waitUntilJobEnds(jobId, Poller.NO_TIMEOUT);
+        JobStatus startedJob = startJob.apply(client.connectToLiveNode(), request);
+        getErrorOutput().println("Started job " + startedJob.id() + "; it continues if this command is interrupted.");
+        JobStatus job = client.waitUntilJobEnds(startedJob);
         if (isJson) {
             printJson(createJsonResult(job));
         }

@@ -5,7 +5,6 @@ import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.ConnectionArguments;
-import io.rangeview.cli.console.Poller;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +62,7 @@ public final class JobsCommand extends BaseCommand {
             getErrorOutput().println("No unfinished jobs.");
         }
         for (JobStatus job : jobs) {
-            JobStatus endedJob = client.waitUntilJobEnds(job.id(), Poller.NO_TIMEOUT);
+            JobStatus endedJob = client.waitUntilJobEnds(job);
             printJob(endedJob);
             JobStartingCommand.checkJobDone(endedJob);
         }
