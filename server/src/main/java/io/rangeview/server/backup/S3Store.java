@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -57,6 +58,10 @@ public final class S3Store implements FileStore {
                     .delimiter("/"));
             Map<String, Long> sizesByName = new HashMap<>();
             for (S3Object object : pages.contents()) {
+                if (!object.key().startsWith(root.keyPrefix())) {
+                    throw SdkClientException.create(
+                            "the store normalizes object keys; remove repeated slashes and dot segments from the location");
+                }
                 sizesByName.put(object.key().substring(root.keyPrefix().length()), object.size());
             }
             return sizesByName;

@@ -103,6 +103,12 @@ class S3StoreTest {
     }
 
     @Test
+    void reportsPrefixThatTheStoreNormalizes() {
+        assertThat(getFailure(new LocationStorage(environment).listFiles(LOCATION + "/", "data/1")))
+                .hasMessageContaining("repeated slashes");
+    }
+
+    @Test
     void reportsMissingObjectAsIncompleteBackup() {
         BackupException failure = getFailure(new LocationStorage(environment).readFile(LOCATION, "absent"));
 
