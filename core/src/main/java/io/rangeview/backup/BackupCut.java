@@ -6,6 +6,7 @@ import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskResult;
 import io.rangeview.cluster.Member;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +35,20 @@ final class BackupCut {
     /** A gate answers within 300 ms and opens after 1 s, so a member that does not answer must not delay the other rounds. */
     private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
+    private static final long DRAIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Driver driver;
+    private final CutHistory history;
+    private final int timeoutFactor;
     private final long id;
     private final List<Long> nodeIds;
     private final Map<Long, List<Integer>> rangesByNodeId = new TreeMap<>();
     private final List<Long> nodeIdsByRange = new ArrayList<>();
 
-    BackupCut(Driver driver) {
+    BackupCut(Driver driver, CutHistory history) {
         this.driver = driver;
+        this.history = history;
+        this.timeoutFactor = history.getTimeoutFactor();
         this.id = driver.environment().runtime().random().nextLong(1, Long.MAX_VALUE);
         this.nodeIds = driver.listReachableMembers();
     }
@@ -56,15 +63,55 @@ final class BackupCut {
     }
 
     CompletableFuture<?> openSnapshots() {
-        return runOnAllMembers(new Task.HoldBatches(id))
-                .thenCompose(_ -> runOptionalRound(this::createDrainTask))
+        return runOnAllMembers(new Task.HoldBatches(id, timeoutFactor))
+                .thenCompose(_ -> drainRanges(timeoutFactor))
                 .thenAccept(this::assignRanges)
                 .thenCompose(_ ->
                         runRound(nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of()))))
-                .thenCompose(_ -> runRound(_ -> new Task.CheckBatchLogs(id)))
+                .thenCompose(_ -> checkBatchLogs())
+                .thenRun(history::clearFailures)
                 .whenComplete((_, _) -> {
                     var _ = runOnAllMembers(new Task.ReleaseBatches(id));
                 });
+    }
+
+    /** Returns answers that have a drained replica of every range. A batch leaves its log one commit after its client's answer. */
+    private CompletableFuture<List<TaskResult>> drainRanges(int remainingRoundCount) {
+        return runOptionalRound(this::createDrainTask).thenCompose(results -> {
+            BitSet undrainedRanges = new BitSet();
+            undrainedRanges.set(0, driver.getMetadata().ranges().size());
+            Map<Integer, Long> batchIndexes = new TreeMap<>();
+            for (TaskResult result : results) {
+                result.ranges().forEach(undrainedRanges::clear);
+                batchIndexes.putAll(result.valuesByRange());
+            }
+            if (undrainedRanges.isEmpty()) {
+                return CompletableFuture.completedFuture(results);
+            }
+            for (int range : undrainedRanges.stream().toArray()) {
+                if (!batchIndexes.containsKey(range)) {
+                    history.clearFailures();
+                    throw BackupException.createUnavailable(
+                            "range " + range + " has no majority, or no current replica");
+                }
+            }
+            if (remainingRoundCount == 1) {
+                throw history.recordFailure(
+                        "range " + undrainedRanges.nextSetBit(0) + " has an unfinished logged batch", batchIndexes);
+            }
+            return driver.steps()
+                    .awaitDelay(DRAIN_RETRY_DELAY_NANOS)
+                    .thenCompose(_ -> drainRanges(remainingRoundCount - 1));
+        });
+    }
+
+    private CompletableFuture<List<TaskResult>> checkBatchLogs() {
+        return runRound(_ -> new Task.CheckBatchLogs(id)).exceptionally(failure -> {
+            BackupException cause = BackupException.fromFailure(failure);
+            throw cause.getKind() == BackupException.Kind.UNAVAILABLE
+                    ? history.recordFailure(String.valueOf(cause.getMessage()), Map.of())
+                    : cause;
+        });
     }
 
     private Task createDrainTask(long nodeId) {
@@ -84,11 +131,10 @@ final class BackupCut {
             }
         }
         for (int range = 0; range < rangeCount; range++) {
-            String cause = "range " + range + " has no majority, or an unfinished logged batch";
             long nodeId = candidatesByRange.get(range).stream()
                     .min(Comparator.comparingInt(candidate ->
                             rangesByNodeId.getOrDefault(candidate, List.of()).size()))
-                    .orElseThrow(() -> BackupException.createUnavailable(cause));
+                    .orElseThrow();
             rangesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range);
             nodeIdsByRange.add(nodeId);
         }
@@ -106,7 +152,8 @@ final class BackupCut {
         return CompletableFuture.allOf(
                 runOptionalRound(_ -> task),
                 CompletableFuture.anyOf(
-                        Steps.collectResults(relayedCalls), driver.steps().awaitDelay(RELAY_TIMEOUT_NANOS)));
+                        Steps.collectResults(relayedCalls),
+                        driver.steps().awaitDelay(timeoutFactor * RELAY_TIMEOUT_NANOS)));
     }
 
     /** Asks all reachable nodes, and goes on without those that fail. */

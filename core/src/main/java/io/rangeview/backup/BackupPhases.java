@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * The phases of a backup. Phase 0 copies each range at a time of its own. Phase 1 takes a {@link BackupCut}, copies what has
  * changed since, and writes the manifest. If a node fails in phase 1, another cut continues from what was copied.
  */
-record BackupPhases(Driver driver) {
+record BackupPhases(Driver driver, CutHistory cutHistory) {
     private static final int MAX_PARALLEL_LISTINGS = 16;
 
     CompletableFuture<?> runPhase() {
@@ -67,7 +67,7 @@ record BackupPhases(Driver driver) {
                 .awaitResult(driver.getDatabase().refreshMetadata())
                 .thenCompose(metadata -> driver.steps()
                         .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
-                        .thenCompose(_ -> copyImages(new BackupCut(driver)))
+                        .thenCompose(_ -> copyImages(new BackupCut(driver, cutHistory)))
                         .thenCompose(
                                 images -> finishBackup(new Manifest(metadata.schema(), metadata.roles(), images))));
     }

@@ -37,6 +37,7 @@ public final class DriverWorker implements JobWorker {
     private final TaskEnvironment environment;
     private final TaskChannel channel;
     private final Job job;
+    private final CutHistory cutHistory = new CutHistory();
     private @Nullable PhaseProgress progress;
     private @Nullable Steps attempt;
     private long nextAttemptNanos;
@@ -69,6 +70,7 @@ public final class DriverWorker implements JobWorker {
     @Override
     public void suspend() {
         progress = null;
+        cutHistory.clearFailures();
         cancelAttempt();
     }
 
@@ -76,7 +78,7 @@ public final class DriverWorker implements JobWorker {
         Steps steps = driver.steps();
         attempt = steps;
         CompletableFuture<?> phase = job.getKind() == JobKind.BACKUP
-                ? new BackupPhases(driver).runPhase()
+                ? new BackupPhases(driver, cutHistory).runPhase()
                 : new RestorePhases(driver).runPhase();
         var _ = steps.awaitResult(phase).whenComplete((_, cause) -> {
             if (steps.isCancelled()) {

@@ -4,6 +4,7 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.task.Task;
+import io.rangeview.backup.task.TaskResult;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
@@ -21,7 +22,7 @@ import java.util.function.UnaryOperator;
  * The phases of a restore.
  *
  * <pre>
- * 0  reads and checks the whole backup, and changes nothing
+ * 0  reads and checks the whole backup and the free disk space, and changes nothing
  * 1  adds staged tables, which clients cannot see, and fills them
  * 2  publishes the tables and the roles in one command, which also ends the phase
  * 3  waits until all ranges have the tables, and the reachable nodes have built the views
@@ -51,9 +52,13 @@ record RestorePhases(Driver driver) {
 
     private CompletableFuture<Boolean> verifyRanges(Manifest manifest, RestorePlan plan) {
         return runTasks(
-                manifest,
-                range -> new Task.VerifyRange(
-                        getLocation(), plan.selectTables(manifest.ranges().get(range))));
+                        manifest,
+                        range -> new Task.VerifyRange(
+                                getLocation(),
+                                plan.selectTables(manifest.ranges().get(range))))
+                .thenCompose(results -> driver.job().specification().isDryRun()
+                        ? CompletableFuture.completedFuture(true)
+                        : new RestoreDiskGuard(driver).checkSpace(results.values()));
     }
 
     private CompletableFuture<Boolean> loadRanges(Manifest manifest, RestorePlan plan) {
@@ -66,13 +71,15 @@ record RestorePhases(Driver driver) {
                     Schema schema = metadata.schema();
                     Map<Integer, Integer> tableIds =
                             RestorePlan.findStagedTableIds(schema, driver.job().id());
-                    return runTasks(
+                    var load = runTasks(
                             manifest,
                             range -> new Task.LoadRange(
+                                    driver.job().id(),
                                     getLocation(),
                                     plan.selectTables(manifest.ranges().get(range)),
                                     tableIds,
                                     schema.version()));
+                    return new RestoreDiskGuard(driver).monitorLoad(load.thenApply(_ -> true));
                 });
     }
 
@@ -135,10 +142,9 @@ record RestorePhases(Driver driver) {
         return driver.steps().awaitResult(driver.getDatabase().changeSchema(change));
     }
 
-    private CompletableFuture<Boolean> runTasks(Manifest manifest, IntFunction<Task> taskFactory) {
+    private CompletableFuture<Map<Integer, TaskResult>> runTasks(Manifest manifest, IntFunction<Task> taskFactory) {
         return new RangeTasks(driver, manifest.ranges().size(), _ -> driver.listReachableMembers(), taskFactory, true)
-                .runTasks()
-                .thenApply(_ -> true);
+                .runTasks();
     }
 
     private String getLocation() {

@@ -25,15 +25,19 @@ public final class BatchGate {
         this.loop = loop;
     }
 
-    /** Closes the gate, and completes when the batches that passed it have ended, or after 300 ms. Call it on the loop. */
-    public CompletableFuture<Boolean> holdBatches() {
+    /**
+     * Closes the gate, and completes when the batches that passed it have ended, or after 300 ms. Call it on the loop.
+     *
+     * @param timeoutFactor multiplies that time, and the time after which the gate opens by itself
+     */
+    public CompletableFuture<Boolean> holdBatches(int timeoutFactor) {
         if (release.isDone()) {
             CompletableFuture<Boolean> newRelease = new CompletableFuture<>();
             release = newRelease;
-            loop.schedule(MAX_HOLD_NANOS, () -> newRelease.complete(true));
+            loop.schedule(timeoutFactor * MAX_HOLD_NANOS, () -> newRelease.complete(true));
         }
         CompletableFuture<Boolean> drained = new CompletableFuture<>();
-        pollRunningBatches(drained, MAX_POLL_COUNT);
+        pollRunningBatches(drained, timeoutFactor * MAX_POLL_COUNT);
         return drained;
     }
 

@@ -10,6 +10,9 @@ import java.util.List;
  * the last completed {@link #flush}.
  */
 public interface Store extends StoreReader {
+    /** Bulk writes stop at this much free disk space, which remains for writes in flight and further segments of the Raft log. */
+    long DISK_RESERVE_BYTES = 64L << 20;
+
     /** Applies {@code writes} atomically. They are visible on return, but not durable. */
     void write(WriteSet writes);
 
@@ -55,4 +58,7 @@ public interface Store extends StoreReader {
 
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
+
+    /** Returns the free space of the store's volume, less the writes that it has yet to flush. */
+    long measureFreeDiskBytes();
 }

@@ -22,6 +22,7 @@ public final class SimulatedStore implements Store {
     private @Nullable PersistentTree[] durableTrees = trees;
     private @Nullable PersistentTree[] measuredTrees = trees;
     private long diskBytes;
+    private long freeDiskBytes = Long.MAX_VALUE;
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
@@ -112,6 +113,15 @@ public final class SimulatedStore implements Store {
     @Override
     public boolean exceedsScanCache() {
         return exceedsScanCache;
+    }
+
+    public void setFreeDiskBytes(long byteCount) {
+        freeDiskBytes = byteCount;
+    }
+
+    @Override
+    public long measureFreeDiskBytes() {
+        return freeDiskBytes;
     }
 
     @Override

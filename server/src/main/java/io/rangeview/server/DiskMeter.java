@@ -2,13 +2,11 @@ package io.rangeview.server;
 
 import io.rangeview.node.NodeStatus;
 import io.rangeview.server.directory.StoreRecovery;
+import io.rangeview.storage.Store;
 import java.nio.file.Path;
 
 /** Measures the data directory's volume, and keeps the result for threads that must not block. Thread-safe. */
 final class DiskMeter {
-    /** A copy that pauses has unflushed rows, and the Raft log needs further segments. */
-    private static final long MIN_RESERVED_BYTES = 64L << 20;
-
     private final Path dataDirectory;
     private volatile long latestFreeBytes;
     private volatile long salvageReserveBytes;
@@ -37,7 +35,7 @@ final class DiskMeter {
     }
 
     private long subtractReserve(long freeBytes) {
-        return Math.max(0, freeBytes - Math.max(MIN_RESERVED_BYTES, salvageReserveBytes));
+        return Math.max(0, freeBytes - Math.max(Store.DISK_RESERVE_BYTES, salvageReserveBytes));
     }
 
     long getLatestFreeBytes() {

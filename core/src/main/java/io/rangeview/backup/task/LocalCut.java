@@ -16,14 +16,16 @@ final class LocalCut {
 
     private final long id;
     private final LocalReplicas replicas;
+    private final int timeoutFactor;
     private final Map<Integer, LocalReplicas.DrainedReplica> drainedReplicas = new TreeMap<>();
     private final Map<Integer, CompletableFuture<RangeScan>> scans = new TreeMap<>();
     private final SchemaCache schemaCache = new SchemaCache();
     private boolean isClosed;
 
-    LocalCut(long id, LocalReplicas replicas) {
+    LocalCut(long id, LocalReplicas replicas, int timeoutFactor) {
         this.id = id;
         this.replicas = replicas;
+        this.timeoutFactor = timeoutFactor;
     }
 
     long getId() {
@@ -31,11 +33,19 @@ final class LocalCut {
     }
 
     CompletableFuture<TaskResult> findDrainedRanges(List<Integer> ranges, Steps steps) {
+        Map<Integer, Long> batchIndexes = new TreeMap<>();
         CompletableFuture<?> answers = Steps.collectResults(ranges.stream()
-                .map(range -> replicas.findDrainedReplica(range).thenAccept(found -> drainedReplicas.put(range, found)))
+                .map(range -> replicas.readBatchLog(range).thenAccept(state -> {
+                    switch (state) {
+                        // A late answer must not raise the index after the snapshots were opened.
+                        case LocalReplicas.DrainedReplica drained -> drainedReplicas.putIfAbsent(range, drained);
+                        case LocalReplicas.UnfinishedBatch(long index) -> batchIndexes.put(range, index);
+                    }
+                }))
                 .toList());
-        return CompletableFuture.anyOf(answers, steps.awaitDelay(DRAIN_TIMEOUT_NANOS))
-                .handle((_, _) -> new TaskResult(null, List.copyOf(drainedReplicas.keySet()), 0, 0));
+        return CompletableFuture.anyOf(answers, steps.awaitDelay(timeoutFactor * DRAIN_TIMEOUT_NANOS))
+                .handle((_, _) ->
+                        new TaskResult(null, List.copyOf(drainedReplicas.keySet()), 0, 0, new TreeMap<>(batchIndexes)));
     }
 
     /** Completes once the snapshots are open. The slower preparation of their scans does not delay logged batches. */

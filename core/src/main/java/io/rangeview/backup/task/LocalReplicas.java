@@ -20,19 +20,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls this node's base replicas from shard 0. A future fails if its replica does not serve or is not confirmed. */
 public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts) {
+    sealed interface BatchLogState {}
+
     /** A replica, and an index at which its batch log was empty. */
-    record DrainedReplica(BaseReplica replica, long index) {}
+    record DrainedReplica(BaseReplica replica, long index) implements BatchLogState {}
+
+    /** The oldest batch in a batch log, which was logged at {@code index}. */
+    record UnfinishedBatch(long index) implements BatchLogState {}
 
     /** A store snapshot that was opened while {@code replica} served. */
     record ReplicaSnapshot(BaseReplica replica, StoreSnapshot snapshot) {}
 
-    CompletableFuture<DrainedReplica> findDrainedReplica(int range) {
+    CompletableFuture<BatchLogState> readBatchLog(int range) {
         return callFreshReplica(
                 range,
                 (replica, done) -> done.accept(
                         replica.getPendingWork().batches().isEmpty()
                                 ? new DrainedReplica(replica, replica.getAppliedIndex())
-                                : null));
+                                : new UnfinishedBatch(replica.getPendingWork()
+                                        .batches()
+                                        .getFirst()
+                                        .index())));
     }
 
     /** Opens a snapshot that holds every acknowledged write. The caller passes it to {@link #openScan}. */

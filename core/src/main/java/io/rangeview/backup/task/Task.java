@@ -9,7 +9,7 @@ public sealed interface Task {
     /** Brings the range's image at {@code location} up to the cut's snapshot, or near a new one if {@code cutId} is 0. */
     record CopyRange(String location, int range, long cutId) implements Task {}
 
-    /** Reads all files of {@code image} and checks them. */
+    /** Reads all files of {@code image}, checks them, and measures their rows. */
     record VerifyRange(String location, RangeImage image) implements Task {}
 
     /**
@@ -17,11 +17,21 @@ public sealed interface Task {
      *
      * @param stagedTableIds by the id that each table has in the backup
      */
-    record LoadRange(String location, RangeImage image, Map<Integer, Integer> stagedTableIds, long schemaVersion)
+    record LoadRange(
+            long jobId, String location, RangeImage image, Map<Integer, Integer> stagedTableIds, long schemaVersion)
             implements Task {}
 
+    /** Fails unless the node's disk keeps its reserve with {@code rowBytes} more. */
+    record CheckDiskSpace(long rowBytes) implements Task {}
+
+    /** Runs while a restore loads rows, and fails once the node's disk reaches its reserve. */
+    record MonitorDiskSpace(long jobId) implements Task {}
+
+    /** Stops the node's {@link LoadRange} tasks of a job. */
+    record CancelLoads(long jobId) implements Task {}
+
     /** Delays the logged batches that the node coordinates, and waits for those that have started. */
-    record HoldBatches(long cutId) implements Task {}
+    record HoldBatches(long cutId, int timeoutFactor) implements Task {}
 
     /** Returns those of {@code ranges} whose local replica is current and has an empty batch log. */
     record FindDrainedRanges(long cutId, List<Integer> ranges) implements Task {}

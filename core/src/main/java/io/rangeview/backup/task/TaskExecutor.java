@@ -7,9 +7,14 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.table.apply.SchemaCache;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.snapshot.RangeScan;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class TaskExecutor {
     private final TaskEnvironment environment;
     private final LocalReplicas replicas;
+    private final List<RunningLoad> runningLoads = new ArrayList<>();
     private @Nullable LocalCut cut;
+
+    private record RunningLoad(long jobId, Steps steps) {}
 
     public TaskExecutor(TaskEnvironment environment, LocalReplicas replicas) {
         this.environment = environment;
@@ -34,12 +42,20 @@ public final class TaskExecutor {
                                 new RangeCopy(environment, replicas, steps, location, scan).copyRange(cutId != 0));
             case Task.VerifyRange(String location, RangeImage image) ->
                 runReader(location, image, () -> verifyImage(location, image, steps));
-            case Task.LoadRange load ->
-                runReader(load.location(), load.image(), () -> new RangeLoad(environment, steps, load).loadRange());
-            case Task.HoldBatches(long cutId) -> {
+            case Task.LoadRange load -> loadRange(load, steps);
+            case Task.CheckDiskSpace(long rowBytes) ->
+                dropResult(new DiskSpaceCheck(environment, steps).checkSpace(rowBytes));
+            case Task.MonitorDiskSpace _ -> dropResult(new DiskSpaceCheck(environment, steps).monitorSpace());
+            case Task.CancelLoads(long jobId) -> {
+                runningLoads.stream()
+                        .filter(load -> load.jobId() == jobId)
+                        .forEach(load -> load.steps().cancelSteps());
+                yield completedFuture(TaskResult.EMPTY);
+            }
+            case Task.HoldBatches(long cutId, int timeoutFactor) -> {
                 closeCut();
-                cut = new LocalCut(cutId, replicas);
-                yield dropResult(environment.database().getBatchGate().holdBatches());
+                cut = new LocalCut(cutId, replicas, timeoutFactor);
+                yield dropResult(environment.database().getBatchGate().holdBatches(timeoutFactor));
             }
             case Task.FindDrainedRanges(long cutId, List<Integer> ranges) ->
                 getCut(cutId).findDrainedRanges(ranges, steps);
@@ -51,6 +67,14 @@ public final class TaskExecutor {
                 yield completedFuture(TaskResult.EMPTY);
             }
         };
+    }
+
+    private CompletableFuture<TaskResult> loadRange(Task.LoadRange task, Steps steps) {
+        var load = new RunningLoad(task.jobId(), steps);
+        runningLoads.add(load);
+        return steps.awaitResult(runReader(
+                        task.location(), task.image(), () -> new RangeLoad(environment, steps, task).loadRange()))
+                .whenComplete((_, _) -> runningLoads.remove(load));
     }
 
     /** Starts {@code reader} once the node has the memory for {@code image}. */
@@ -68,7 +92,25 @@ public final class TaskExecutor {
 
     private CompletableFuture<TaskResult> verifyImage(String location, RangeImage image, Steps steps) {
         ImageReader reader = new ImageReader(environment, steps, location, LayerMerger.createForRows(image));
-        return dropResult(steps.repeatStep(() -> reader.readRows().thenApply(_ -> reader.hasMoreRows())));
+        var layout = environment.database().getMetadata().getLayout();
+        Map<Integer, Long> bytesByRange = new TreeMap<>();
+        return steps.repeatStep(() -> reader.readRows().thenApply(rows -> {
+                    for (RowMutation row : rows) {
+                        bytesByRange.merge(
+                                layout.getRange(RowKeys.getToken(row.key())), countValueBytes(row), Long::sum);
+                    }
+                    return reader.hasMoreRows();
+                }))
+                .thenApply(_ -> new TaskResult(null, List.of(), 0, 0, bytesByRange));
+    }
+
+    private static long countValueBytes(RowMutation row) {
+        byte[] record = row.record();
+        long byteCount = record == null ? 0 : record.length;
+        for (RowMutation.LargeValue largeValue : row.largeValues()) {
+            byteCount += largeValue.value().length;
+        }
+        return byteCount;
     }
 
     private CompletableFuture<RangeScan> openScan(int range, long cutId) {

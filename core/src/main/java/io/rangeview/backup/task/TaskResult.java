@@ -2,6 +2,7 @@ package io.rangeview.backup.task;
 
 import io.rangeview.backup.format.RangeImage;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param image of {@link Task.CopyRange}
  * @param ranges of {@link Task.FindDrainedRanges}
  * @param byteCount what the task wrote, to the location or to the cluster
+ * @param valuesByRange of {@link Task.FindDrainedRanges}: the log index of the oldest unfinished batch. Of {@link Task.VerifyRange}: the
+ *     bytes that each range of this cluster would store, without keys, which the store compresses
  */
-public record TaskResult(@Nullable RangeImage image, List<Integer> ranges, long byteCount, long rowCount) {
+public record TaskResult(
+        @Nullable RangeImage image,
+        List<Integer> ranges,
+        long byteCount,
+        long rowCount,
+        Map<Integer, Long> valuesByRange) {
     public static final TaskResult EMPTY = new TaskResult(null, List.of(), 0, 0);
+
+    public TaskResult(@Nullable RangeImage image, List<Integer> ranges, long byteCount, long rowCount) {
+        this(image, ranges, byteCount, rowCount, Map.of());
+    }
 }

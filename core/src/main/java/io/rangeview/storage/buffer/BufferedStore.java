@@ -247,6 +247,16 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
+    public long measureFreeDiskBytes() {
+        Layers currentLayers = layers;
+        long unflushedBytes = currentLayers.active().getByteCount()
+                + (currentLayers.isPreviousDurable()
+                        ? 0
+                        : currentLayers.previous().getByteCount());
+        return Math.max(0, database.getDirectory().toFile().getUsableSpace() - unflushedBytes);
+    }
+
+    @Override
     public boolean exceedsScanCache() {
         return getDiskBytes() > intervalCache.getCapacityBytes();
     }

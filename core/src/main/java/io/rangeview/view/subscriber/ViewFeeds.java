@@ -64,7 +64,7 @@ final class ViewFeeds {
         heldRanges = ranges;
     }
 
-    /** Returns whether an operator has paused the job that started the copy of {@code group}. */
+    /** Returns whether an operator has paused the job that started the copy of {@code group}, or the disk has no space for it. */
     boolean isPaused(SegmentGroup group) {
         BitSet pausedRanges = pausedRangesByRebuildNumber.get(group.getFeed().getRebuildNumber());
         return isBuildPaused

@@ -37,6 +37,7 @@ public final class ViewHost {
     private final SubscriptionManager subscriptions;
     private final SegmentLifecycle segments;
     private final BuildCheckpointer checkpointer;
+    private final CopyDiskGuard diskGuard;
     private final TargetSegments targetSegments;
     private final FeedRegistry registry = new FeedRegistry();
     private @Nullable Assignment reconciledAssignment;
@@ -76,8 +77,9 @@ public final class ViewHost {
         this.storage = storage;
         this.writer = new ViewWriter(environment.runtime(), storage, gate, registry);
         this.checkpointer = new BuildCheckpointer(environment.runtime(), storage.getStore(), writer);
-        FrameWriter frameWriter =
-                new FrameWriter(environment, storage.getStore(), writer, checkpointer, gate.getMoveHistory());
+        this.diskGuard = new CopyDiskGuard(environment.runtime(), storage.getStore(), this::handleDiskStateChange);
+        FrameWriter frameWriter = new FrameWriter(
+                environment, storage.getStore(), writer, checkpointer, diskGuard, gate.getMoveHistory());
         this.segments = new SegmentLifecycle(
                 environment.runtime().random(),
                 environment.counters(),
@@ -285,7 +287,13 @@ public final class ViewHost {
         segments.updateStaging(feed);
     }
 
+    private void handleDiskStateChange() {
+        registry.listViews().forEach(view -> updatePausedJobs(view, requireNonNull(reconciledAssignment)));
+        subscriptions.reconcileSubscriptions(registry.listGroups());
+    }
+
     private void handleTick() {
+        diskGuard.sampleIfDue();
         writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
         if (!registry.listViews().isEmpty()) {
             checkpointer.flushIfDue(registry::listGroups);
@@ -308,7 +316,7 @@ public final class ViewHost {
     }
 
     private void updatePausedJobs(ViewFeeds view, Assignment assignment) {
-        boolean isBuildPaused = false;
+        boolean isBuildPaused = diskGuard.isReserveReached();
         Map<Long, BitSet> rangesByRebuildNumber = new HashMap<>();
         for (Job job : assignment.pausedJobs()) {
             if (job.specification().containsView(view.getViewId())) {

@@ -271,7 +271,7 @@ final class ClusterStatusBuilder {
                             + " has an incomplete salvage, and its set-aside-base-* may hold the only intact rows; follow 'An empty, old or damaged disk' in docs/operations.md");
         }
         if (status != null && status.process().isDiskReserveReached()) {
-            problems.add("node " + node.address() + " copies no range, because its disk has only "
+            problems.add("node " + node.address() + " copies no range and builds no view, because its disk has only "
                     + (node.freeDiskBytes() >> 20) + " MiB free");
         }
     }

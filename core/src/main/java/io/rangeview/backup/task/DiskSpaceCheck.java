@@ -1,0 +1,39 @@
+package io.rangeview.backup.task;
+
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.storage.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Compares this node's free disk space with what a restore needs. */
+record DiskSpaceCheck(TaskEnvironment environment, Steps steps) {
+    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    CompletableFuture<?> checkSpace(long rowBytes) {
+        return measureFreeBytes().thenAccept(freeBytes -> {
+            if (freeBytes - rowBytes < Store.DISK_RESERVE_BYTES) {
+                throw BackupException.createInvalid("the restore needs at least " + (rowBytes >> 20)
+                        + " MiB of disk space and a reserve of " + (Store.DISK_RESERVE_BYTES >> 20) + " MiB, but "
+                        + (freeBytes >> 20) + " MiB are free");
+            }
+        });
+    }
+
+    /** Runs until it is cancelled, or fails at the reserve. */
+    CompletableFuture<?> monitorSpace() {
+        return steps.repeatStep(() -> measureFreeBytes().thenCompose(freeBytes -> {
+            if (freeBytes < Store.DISK_RESERVE_BYTES) {
+                throw BackupException.createInvalid(
+                        "the restored rows do not fit: the free disk space fell below the reserve of "
+                                + (Store.DISK_RESERVE_BYTES >> 20) + " MiB");
+            }
+            return steps.awaitDelay(SAMPLE_INTERVAL_NANOS);
+        }));
+    }
+
+    /** The background workers are busy with the restore, and would delay the sample. */
+    private CompletableFuture<Long> measureFreeBytes() {
+        return steps.runOnWorker(
+                environment.runtime().foregroundWorkers(), environment.baseStore()::measureFreeDiskBytes);
+    }
+}
