@@ -3,6 +3,7 @@ package io.rangeview.cluster.metadata;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataRecovery {
     /** Added to versions once per epoch, so that they exceed any that lost changes or a replaced recovery used. */
     private static final long VERSION_GAP = 1_000_000;
+
+    /** The member number selects one, so that recoveries from one point on different nodes do not both continue. */
+    private static final int EPOCHS_PER_POINT = 256;
 
     private static final int TABLE_ID_GAP = 1_000;
 
@@ -74,7 +78,11 @@ public final class MetadataRecovery {
         MetadataState state = reconcileState(snapshot.state(), findNewestSchema(snapshot.getMetadata(), rangeSchemas));
         RecoveryPoint point = createPoint(state.metadata(), state.metadata().schema());
         // Of two recoveries, the one from the later point has the higher epoch, and so replaces the other.
-        int epoch = Math.toIntExact(snapshot.epoch() + 1 + point.schemaVersion() + point.rangeMapVersion());
+        Member survivor = Objects.requireNonNull(snapshot.getMetadata().findMember(survivorId));
+        int epoch = Math.toIntExact(snapshot.epoch()
+                + 1
+                + (point.schemaVersion() + point.rangeMapVersion()) * EPOCHS_PER_POINT
+                + survivor.number() % EPOCHS_PER_POINT);
         // Sessions are reset, because a surviving node may have seen a later sequence than this file holds.
         MetadataState recovered = new MetadataState(
                 raiseVersions(

@@ -33,6 +33,7 @@ import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -149,6 +150,27 @@ final class OutdatedMetadataRecoveryTest {
                 .isEqualTo(survivor.getMetadata().schema());
     }
 
+    @Test
+    void recoveriesOnTwoSurvivorsWithEqualVersionsEndInOneGroup() {
+        Machine first = cluster.getMachine(1);
+        Machine second = cluster.getMachine(2);
+        listOthers(cluster, first, second).forEach(Machine::retire);
+        List.of(first, second).forEach(this::forceSingleVoter);
+        List.of(first, second).forEach(Machine::start);
+        cluster.runFor(Duration.ofSeconds(10));
+        List.of(first, second).forEach(ClusterFixtures::confirmDisks);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(List.of(first, second))
+                .extracting(machine -> cluster.waitFor(cluster.call(
+                        machine,
+                        node -> CompletableFuture.completedFuture(
+                                node.getMetadataService().getLeaderId()))))
+                .as("metadata leaders")
+                .isIn(List.of(getNodeId(first), getNodeId(first)), List.of(getNodeId(second), getNodeId(second)));
+        assertThat(first.getMetadata().schema()).isEqualTo(second.getMetadata().schema());
+    }
+
     /** One schema change separates the recoveries. */
     private void recoverTwiceWithout(Machine survivor, Machine absentSurvivor) {
         absentSurvivor.getProcess().kill();
@@ -194,6 +216,14 @@ final class OutdatedMetadataRecoveryTest {
 
     private void recoverMetadata(Machine survivor, Machine otherSurvivor) {
         listOthers(cluster, survivor, otherSurvivor).forEach(Machine::retire);
+        forceSingleVoter(survivor);
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        confirmDisks(survivor);
+        cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    private void forceSingleVoter(Machine survivor) {
         survivor.crash();
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         SimulatedDisk disk = survivor.getDisk();
@@ -203,10 +233,6 @@ final class OutdatedMetadataRecoveryTest {
                 getNodeId(survivor),
                 new StoredSchemas(disk.getBaseStore(), command.getRaftLog()));
         command.kill();
-        survivor.start();
-        cluster.runFor(Duration.ofSeconds(10));
-        confirmDisks(survivor);
-        cluster.runFor(Duration.ofSeconds(10));
     }
 
     private Table getRecoveredTable() {
