@@ -1,6 +1,8 @@
 package io.rangeview.simulation;
 
 import io.rangeview.storage.DurableFile;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data directory. A new instance is an empty disk with a new node id; {@link #copy} makes an old disk. */
@@ -10,7 +12,7 @@ public final class SimulatedDisk {
     private final SimulatedStore baseStore;
     private final SimulatedStore viewStore;
     private final SimulatedLogDirectory logDirectory;
-    private final DurableFile metadataFile = new MemoryFile();
+    private final MemoryFile metadataFile = new MemoryFile();
     private long minLatencyNanos = 20_000;
     private long maxLatencyNanos = 2_000_000;
 
@@ -81,6 +83,19 @@ public final class SimulatedDisk {
 
     public DurableFile getMetadataFile() {
         return metadataFile;
+    }
+
+    public void deleteMetadataFile() {
+        metadataFile.content = null;
+    }
+
+    public void emptyBaseStore() {
+        WriteSet writes = new WriteSet();
+        for (Family family : Family.values()) {
+            writes.deleteRange(family, new byte[0], new byte[] {-1, -1});
+        }
+        baseStore.write(writes);
+        baseStore.flush();
     }
 
     long drawLatencyNanos() {

@@ -13,10 +13,13 @@ import io.rangeview.replication.RaftHost;
 import io.rangeview.replication.StateMachine;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.DurableFile;
+import io.rangeview.storage.log.StoredGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's replica of the metadata group. It applies committed entries in memory and writes the result to the
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class MetadataReplica implements StateMachine {
     static final int GROUP_ID = -1;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
     private static final int MAX_APPLY_BYTES = 1 << 20;
 
     /** The pause after a write, which limits rewrites of a large file to 10 MB/s. */
@@ -68,6 +72,9 @@ final class MetadataReplica implements StateMachine {
     void start(MetadataOptions options) {
         if (durable != null) {
             openGroup(durable);
+        } else if (hasLogDroppedEntries()) {
+            LOGGER.error(
+                    "The file 'metadata' is missing from the data directory, and the log cannot replace it. This node waits to copy it from another member. Without one, stop the node and put the file back, or restore a backup into a new cluster");
         } else if (options.isFounder()) {
             AppliedPosition position = new AppliedPosition(0, 0, Membership.ofVoters(1, List.of(runtime.nodeId())));
             installSnapshot(new MetadataSnapshot(
@@ -154,6 +161,11 @@ final class MetadataReplica implements StateMachine {
                     isCheckingRecovery = false;
                     installIfNewer(snapshot);
                 });
+    }
+
+    private boolean hasLogDroppedEntries() {
+        StoredGroup stored = raftHost.getRaftLog().getGroup(GROUP_ID);
+        return stored.baseIndex() > 0 || stored.hardState().epoch() > 0;
     }
 
     private void installIfNewer(MetadataSnapshot snapshot) {

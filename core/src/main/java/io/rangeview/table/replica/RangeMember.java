@@ -73,7 +73,7 @@ public final class RangeMember implements StateMachine {
     /** How long the member seeks a source before a self-check. */
     private long sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
 
-    /** Set from a self-check that found no usable state until a snapshot is installed. */
+    /** Set from a self-check that found no usable state, or from a gap before the log of a sole replica, until a snapshot is installed. */
     private boolean isStateLost;
 
     /** The {@link DriftMarks}. */
@@ -165,6 +165,13 @@ public final class RangeMember implements StateMachine {
         if (receiver != null) {
             receiver.requireIndex(minIndex);
             fallbackPosition = isSuspect ? fallbackPosition : null;
+            if (!isStateLost && getReplicaIds().equals(List.of(getNodeId()))) {
+                LOGGER.error(
+                        "Range {}: the base store lacks the rows up to index {}, which the log has dropped, and there is no other replica. Were files in base/ deleted?",
+                        keyspace.range(),
+                        minIndex);
+                isStateLost = true;
+            }
         }
     }
 
