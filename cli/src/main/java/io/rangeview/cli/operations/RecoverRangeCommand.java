@@ -45,7 +45,8 @@ public final class RecoverRangeCommand extends BaseCommand {
             names = "--keep",
             paramLabel = "ADDRESS",
             description = "Continue every range in --ranges from this node's replica, even if a majority is live. For"
-                    + " replicas that disagree, or that cannot verify their disks.")
+                    + " replicas that disagree, or that cannot verify their disks. If none of the ranges has a live replica,"
+                    + " they restart on this node without their rows.")
     @Nullable
     String keptAddress;
 
@@ -71,7 +72,7 @@ public final class RecoverRangeCommand extends BaseCommand {
             if (!recovery.isCopyComplete()) {
                 getOutput()
                         .printf(
-                                "Range %d: that copy was being replaced, so ALL rows of the range may be lost.%n",
+                                "Range %d: that copy is missing or was being replaced, so ALL rows of the range may be lost.%n",
                                 recovery.range());
             }
         }
@@ -148,8 +149,11 @@ public final class RecoverRangeCommand extends BaseCommand {
 
     static List<Recovery> planForcedRecoveries(ClusterStatus status, RangeInterval interval, String address) {
         List<Recovery> recoveries = new ArrayList<>();
-        for (RangeSummary range : listRanges(status, interval)) {
-            if (!range.liveReplicas().contains(address)) {
+        List<RangeSummary> ranges = listRanges(status, interval);
+        boolean hasLiveReplica =
+                ranges.stream().anyMatch(range -> !range.liveReplicas().isEmpty());
+        for (RangeSummary range : ranges) {
+            if (hasLiveReplica && !range.liveReplicas().contains(address)) {
                 throw new CommandException("--keep must be one of " + range.liveReplicas()
                         + ", the live replicas of range " + range.range() + ", got " + address);
             }
@@ -157,7 +161,10 @@ public final class RecoverRangeCommand extends BaseCommand {
                     .filter(other -> !other.equals(address))
                     .toList();
             recoveries.add(new Recovery(
-                    range.range(), address, !range.restoringReplicas().contains(address), discardedAddresses));
+                    range.range(),
+                    address,
+                    hasLiveReplica && !range.restoringReplicas().contains(address),
+                    discardedAddresses));
         }
         return recoveries;
     }
@@ -182,7 +189,9 @@ public final class RecoverRangeCommand extends BaseCommand {
     private static Recovery planRecovery(RangeSummary range) {
         List<String> survivors = range.liveReplicas();
         if (survivors.isEmpty()) {
-            throw new CommandException("range " + range.range() + " has no live replica among " + range.replicas());
+            throw new CommandException("range " + range.range() + " has no live replica among " + range.replicas()
+                    + ". Start one of them. If all are lost for good, give up its rows with --ranges " + range.range()
+                    + "-" + range.range() + " --keep ADDRESS, naming any live node");
         }
         String survivor = survivors.stream()
                 .filter(address -> !range.restoringReplicas().contains(address))

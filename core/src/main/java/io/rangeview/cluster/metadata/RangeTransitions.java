@@ -141,7 +141,11 @@ record RangeTransitions(MetadataDraft draft) {
         boolean isCopying = move != null
                 && move.step() == ReplicaMove.Step.COPYING
                 && !placement.replicas().contains(survivorId);
-        if (!placement.isHeldBy(survivorId) || isCopying || !draft.isReachable(survivorId)) {
+        boolean mayStartEmpty = command.isForced()
+                && draft.formatVersion >= 2
+                && isActiveMember(survivorId)
+                && !hasOtherReachableCopy(placement, survivorId);
+        if (((!placement.isHeldBy(survivorId) || isCopying) && !mayStartEmpty) || !draft.isReachable(survivorId)) {
             return CommandResult.createRefusal("node " + survivorId + " is not a reachable replica of range " + range);
         }
         new RestoreTransitions(draft).failLoadedRestores(range);
@@ -159,6 +163,12 @@ record RangeTransitions(MetadataDraft draft) {
         if (!ranges.isEmpty()) {
             new JobScheduler(draft).startAutomaticRebuild(ranges);
         }
+    }
+
+    private boolean hasOtherReachableCopy(RangePlacement placement, long nodeId) {
+        ReplicaMove move = placement.move();
+        return placement.replicas().stream().anyMatch(draft::isReachable)
+                || (move != null && move.targetId() != nodeId && draft.isReachable(move.targetId()));
     }
 
     private boolean isActiveMember(long nodeId) {

@@ -72,7 +72,10 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
             store.write(StoredRange.planDeletion(store, keyspace));
             state = new RangeState(keyspace, placement.epoch() - 1, AppliedPosition.EMPTY);
         }
-        state = applyRemainingEntries(state);
+        // The target of an unfinished move can have rows of an earlier epoch than its log.
+        if (raftLog.getGroup(keyspace.range()).hardState().epoch() <= state.getEpoch()) {
+            state = applyRemainingEntries(state);
+        }
         LOGGER.warn(
                 "Range {}: starting epoch {} from index {}",
                 keyspace.range(),
