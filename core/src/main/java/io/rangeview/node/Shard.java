@@ -119,6 +119,8 @@ final class Shard {
         this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
         raftHost.setMaxEntryBytes(options.queueBytes());
+        raftHost.getStallDetector().monitorFlushes(environment.baseStore());
+        raftHost.getStallDetector().monitorFlushes(environment.viewStore());
         raftHost.setLoadPacer((byteCount, entryCount, next) ->
                 maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
@@ -159,7 +161,8 @@ final class Shard {
         this.digestClient = new DigestClient(runtime, maintenanceTransport, this::getMetadata);
         var digestServer = new DigestServer(runtime, transport, metadata.getLayout(), this::findReplica, scrubber);
         DigestMessage.routeMessages(transport, digestServer, digestClient);
-        ReadThrottle readThrottle = new ReadThrottle(runtime, options.queueBytes());
+        ReadThrottle readThrottle =
+                new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), options.queueBytes());
         ViewReader viewReader = new ViewReader(
                 runtime,
                 this::getMetadata,

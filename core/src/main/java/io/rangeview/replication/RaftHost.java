@@ -264,11 +264,11 @@ public final class RaftHost {
     private void announceDiskState() {
         if (stallDetector.isStalled()) {
             LOGGER.warn(
-                    "A disk write has not completed for {} s, so shard {} counts as failed",
+                    "A disk operation has not completed for at least {} s, so shard {} counts as failed",
                     DiskStallDetector.STALL_SECONDS,
                     runtime.shardIndex());
         } else {
-            LOGGER.info("Disk writes complete again, so shard {} no longer counts as failed", runtime.shardIndex());
+            LOGGER.info("Disk operations complete again, so shard {} no longer counts as failed", runtime.shardIndex());
         }
         recordDiskState(runtime.nodeId(), stallDetector.isStalled());
         transport.getReachablePeers().forEach(outbox::addHeader);

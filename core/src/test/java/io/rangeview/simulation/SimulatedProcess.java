@@ -47,6 +47,7 @@ public final class SimulatedProcess {
     private double workerPressure;
     private boolean isAlive = true;
     private boolean isPaused;
+    private long workerDelayNanos;
 
     public SimulatedProcess(SimulatedNetwork network, InetSocketAddress address, SimulatedDisk disk, int shardCount) {
         this(network, address, disk, shardCount, SMALL_LOG_OPTIONS);
@@ -152,6 +153,11 @@ public final class SimulatedProcess {
         workerPressure = pressure;
     }
 
+    /** Delays the worker tasks that are submitted from now on, but no sync of the log. */
+    public void setWorkerDelayNanos(long delayNanos) {
+        workerDelayNanos = delayNanos;
+    }
+
     public SimulatedProcessor getProcessor() {
         return processor;
     }
@@ -247,7 +253,7 @@ public final class SimulatedProcess {
 
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-            schedule(disk.drawLatencyNanos() * latencyFactor / 2, () -> {
+            schedule(workerDelayNanos + disk.drawLatencyNanos() * latencyFactor / 2, () -> {
                 T result = task.get();
                 schedule(disk.drawLatencyNanos() * latencyFactor / 2, () -> callback.accept(result));
             });

@@ -7,6 +7,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
@@ -43,6 +44,7 @@ public final class ReadThrottle {
     private static final int MAX_SPARE_BUFFER_BYTES = 384 << 10;
 
     private final ShardRuntime runtime;
+    private final PendingTasks pendingTasks;
     private final ReadQueue partitionQueue;
     private final ReadQueue scanQueue;
 
@@ -133,7 +135,7 @@ public final class ReadThrottle {
         private int runningReadCount;
 
         ReadQueue(Urgency urgency, long maxBytes, long maxWaitNanos) {
-            this.workers = runtime.foregroundWorkers().withUrgency(urgency);
+            this.workers = pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(urgency));
             this.maxBytes = maxBytes;
             this.maxWaitNanos = maxWaitNanos;
             this.estimatedResultBytes = maxBytes / PEAK_BYTES_PER_RESULT_BYTE / INITIAL_RUNNING_READS;
@@ -178,7 +180,8 @@ public final class ReadThrottle {
     }
 
     /** Creates a throttle in which partition reads may take {@code maxBytes}, and scans half as much. */
-    public ReadThrottle(ShardRuntime runtime, long maxBytes) {
+    public ReadThrottle(ShardRuntime runtime, PendingTasks pendingTasks, long maxBytes) {
+        this.pendingTasks = pendingTasks;
         this.runtime = runtime;
         this.partitionQueue = new ReadQueue(Urgency.NORMAL, maxBytes, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
         this.scanQueue = new ReadQueue(Urgency.LOW, maxBytes / 2, ServiceLimits.VIEW_LAG_NANOS);

@@ -6,6 +6,7 @@ import io.rangeview.flow.ServiceLimits;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
@@ -78,16 +79,24 @@ final class ApplyScheduler {
     /** The batches of a task's first works, the time that each took, and the bytes of their rows and view deltas. */
     private record TaskResult(List<CheckedRead<AppliedBatch>> batches, List<Long> durationsNanos, long byteCount) {}
 
-    ApplyScheduler(ShardRuntime runtime, Store store, long maxRunningBytes, Semaphore largeEntryPermits) {
+    ApplyScheduler(
+            ShardRuntime runtime,
+            PendingTasks pendingTasks,
+            Store store,
+            long maxRunningBytes,
+            Semaphore largeEntryPermits) {
         this.largeEntryPermits = largeEntryPermits;
         this.maxRunningBytes = maxRunningBytes;
         this.runtime = runtime;
         this.store = store;
 
-        this.leaderQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.HIGH), MAX_TASK_ENTRIES);
-        this.followerQueue =
-                new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), MAX_FOLLOWER_TASK_ENTRIES);
-        this.slowQueue = new ApplyQueue(runtime.foregroundWorkers().withUrgency(Urgency.LOW), 1);
+        this.leaderQueue = new ApplyQueue(
+                pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.HIGH)), MAX_TASK_ENTRIES);
+        this.followerQueue = new ApplyQueue(
+                pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.LOW)),
+                MAX_FOLLOWER_TASK_ENTRIES);
+        this.slowQueue = new ApplyQueue(
+                pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.LOW)), 1);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
         this.pacer = new ApplyPacer(runtime);
     }

@@ -77,7 +77,11 @@ public final class ReplicaHost {
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
         this.applyScheduler = new ApplyScheduler(
-                environment.runtime(), store, environment.queueBytes(), environment.largeEntryPermits());
+                environment.runtime(),
+                raftHost.getStallDetector().getStoreTasks(),
+                store,
+                environment.queueBytes(),
+                environment.largeEntryPermits());
         this.checkpointer = new IdleCheckpointer(applyScheduler);
         this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, this::findReplica);

@@ -3,6 +3,7 @@ package io.rangeview.table.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.ReadRequest;
+import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -27,7 +28,7 @@ final class ReadThrottleTest {
     private final SimulatedDisk disk = new SimulatedDisk(simulator);
     private final ShardRuntime runtime =
             new SimulatedProcess(new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), disk, 1).getShard(0);
-    private final ReadThrottle throttle = new ReadThrottle(runtime, 32 << 20);
+    private final ReadThrottle throttle = new ReadThrottle(runtime, new PendingTasks(), 32 << 20);
     private final List<String> results = new ArrayList<>();
 
     @Test
