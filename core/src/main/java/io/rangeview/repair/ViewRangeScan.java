@@ -46,6 +46,8 @@ public final class ViewRangeScan implements AutoCloseable {
     private final PartitionSizeCollector partitionSizes = new PartitionSizeCollector();
     private final KeyRange keys;
     private List<HiddenRowCollector.Candidate> garbage = new ArrayList<>();
+    private final HashedKeyMatcher hashedKeys =
+            new HashedKeyMatcher(key -> garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, key)));
     private @Nullable StoreIterator rows;
     private @Nullable StoreIterator cells;
     private byte @Nullable [] lastRowKey;
@@ -100,6 +102,7 @@ public final class ViewRangeScan implements AutoCloseable {
             }
         }
         skipUnreferencedCells(keys.end());
+        hashedKeys.reportUnmatchedKeys();
         close();
         return false;
     }
@@ -205,7 +208,11 @@ public final class ViewRangeScan implements AutoCloseable {
         try {
             LargeCellKeys cellKeys = new LargeCellKeys(key);
             for (Cell cell : ViewRow.listLargeCells(record)) {
-                byte[] value = LargeCellKeys.needsHashedKey(key, cell.columnId())
+                boolean isHashed = LargeCellKeys.needsHashedKey(key, cell.columnId());
+                if (isHashed) {
+                    hashedKeys.addReferencedKey(cellKeys.encodeKey(cell.columnId()));
+                }
+                byte[] value = isHashed
                         ? LargeCells.findStoredValue(snapshot, cellKeys, cell.columnId())
                         : readCell(cellKeys.encodeKey(cell.columnId()));
                 if (value == null || !LargeCells.isValueOf(cell, value)) {
@@ -232,7 +239,11 @@ public final class ViewRangeScan implements AutoCloseable {
 
     private void skipUnreferencedCells(byte[] endKey) {
         while (cellKey != null && Arrays.compareUnsigned(cellKey, endKey) < 0) {
-            garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, cellKey));
+            if (LargeCellKeys.isHashedKey(cellKey)) {
+                hashedKeys.addStoredKey(cellKey);
+            } else {
+                garbage.add(new HiddenRowCollector.Candidate(Family.LARGE_CELLS, cellKey));
+            }
             scannedBytes += cellKey.length;
             advanceCell();
         }

@@ -8,6 +8,7 @@ import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ViewRow;
@@ -18,6 +19,7 @@ import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.segment.GenerationTag;
 import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -86,10 +88,60 @@ final class HiddenRowCollectorTest {
         assertThat(listStoredFamilies()).containsExactly(Family.ROWS, Family.LARGE_CELLS);
     }
 
-    private void writeRow(long generation, Cell.Kind kind) {
-        ViewRow row = ViewRow.create(rowKey, List.of(new Cell(COLUMN_ID, kind, new byte[12], Stamp.NONE)), null, -1);
+    @Test
+    void scanAndCollectionKeepOnlyTheHashedKeysThatAVisibleRowRefersTo() {
+        int columnId = 100;
+        List<byte[]> rowKeys =
+                List.of(Arrays.copyOf(rowKey, 60_000), Arrays.copyOf(rowKey, 60_001), Arrays.copyOf(rowKey, 60_002));
+        List<byte[]> cellKeys =
+                rowKeys.stream().map(key -> LargeCells.encodeKey(key, columnId)).toList();
+        assertThat(cellKeys).allMatch(LargeCellKeys::isHashedKey);
         WriteSet writes = new WriteSet();
-        writes.put(Family.ROWS, rowKey, GenerationTag.addTag(row.record(), generation));
+        cellKeys.forEach(key -> writes.put(Family.LARGE_CELLS, key, new byte[2_000]));
+        store.write(writes);
+        writeRow(rowKeys.get(0), columnId, GENERATION, Cell.Kind.LARGE);
+        writeRow(rowKeys.get(1), columnId, 0, Cell.Kind.LARGE);
+
+        collector.deleteGarbage(ID, scanGarbage());
+
+        assertThat(cellKeys)
+                .map(key -> store.get(Family.LARGE_CELLS, key) != null)
+                .as("cells of a visible, a hidden and a missing row")
+                .containsExactly(true, false, false);
+    }
+
+    @Test
+    void keepsHashedKeyOfARowThatWasWrittenAfterTheScan() {
+        byte[] longKey = Arrays.copyOf(rowKey, 60_000);
+        byte[] hashedKey = LargeCells.encodeKey(longKey, 100);
+        WriteSet writes = new WriteSet();
+        writes.put(Family.LARGE_CELLS, hashedKey, new byte[2_000]);
+        store.write(writes);
+        List<HiddenRowCollector.Candidate> garbage = scanGarbage();
+        assertThat(garbage).extracting(HiddenRowCollector.Candidate::key).contains(hashedKey);
+        writeRow(longKey, 100, GENERATION, Cell.Kind.LARGE);
+
+        collector.deleteGarbage(ID, garbage);
+
+        assertThat(store.get(Family.LARGE_CELLS, hashedKey)).isNotNull();
+    }
+
+    private List<HiddenRowCollector.Candidate> scanGarbage() {
+        try (var scan = new ViewRangeScan(
+                store, LAYOUT, ID, gate.getGenerations(ID.viewId()), BitSet.valueOf(new long[] {1}))) {
+            assertThat(scan.scanChunk(Integer.MAX_VALUE)).isFalse();
+            return scan.getGarbage();
+        }
+    }
+
+    private void writeRow(long generation, Cell.Kind kind) {
+        writeRow(rowKey, COLUMN_ID, generation, kind);
+    }
+
+    private void writeRow(byte[] key, int columnId, long generation, Cell.Kind kind) {
+        ViewRow row = ViewRow.create(key, List.of(new Cell(columnId, kind, new byte[12], Stamp.NONE)), null, -1);
+        WriteSet writes = new WriteSet();
+        writes.put(Family.ROWS, key, GenerationTag.addTag(row.record(), generation));
         store.write(writes);
     }
 

@@ -151,6 +151,7 @@ public final class TargetSegments {
                 if (feed.computeAwaitingRanges().get(id.range())) {
                     CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
                     CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
+                    storage.recordPeerCopy();
                     segments.installCopiedSegment(feed, id, current.position());
                 }
             }

@@ -3,8 +3,10 @@ package io.rangeview.view.subscriber;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.RowStorage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -28,6 +31,7 @@ public final class ViewStorage {
     private final Map<ViewRangeId, Integer> holderCounts = new HashMap<>();
     private final List<IncomingFeed> unclaimedFeeds;
     private final Set<Integer> loadedViewIds;
+    private final AtomicLong hashedCellWriteCount = new AtomicLong();
     private final ReadWriteLock writerLock = new ReentrantReadWriteLock();
 
     /** Loads the stored feeds, and deletes rows that a crash left without any. It blocks on the disk. */
@@ -56,9 +60,19 @@ public final class ViewStorage {
         writeUnderLock(writerLock.readLock(), () -> writes);
     }
 
+    /** Returns a number that rises after each write of a large cell under a hashed key, before the writer lock is released. */
+    public long getHashedCellWriteCount() {
+        return hashedCellWriteCount.get();
+    }
+
     /** Applies the writes that {@code planner} returns. No call of {@link #writeRows} overlaps the two steps. */
     public void writeExclusively(Supplier<WriteSet> planner) {
         writeUnderLock(writerLock.writeLock(), planner);
+    }
+
+    /** A peer copy writes to the store directly, and may have stored cells under hashed keys. Call this before its gate opens. */
+    void recordPeerCopy() {
+        hashedCellWriteCount.incrementAndGet();
     }
 
     /** Returns whether the store may hold rows of the view from before the node started. */
@@ -100,7 +114,15 @@ public final class ViewStorage {
     private void writeUnderLock(Lock lock, Supplier<WriteSet> planner) {
         lock.lock();
         try {
-            store.write(planner.get());
+            WriteSet writes = planner.get();
+            store.write(writes);
+            for (WriteSet.Operation operation : writes.getOperations()) {
+                if (operation instanceof WriteSet.Put put
+                        && put.family() == Family.LARGE_CELLS
+                        && LargeCellKeys.isHashedKey(put.key())) {
+                    hashedCellWriteCount.incrementAndGet();
+                }
+            }
         } finally {
             lock.unlock();
         }
