@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param latencies of the successful requests that this node coordinated
  * @param isAddressRecorded false after a move or copy, while the metadata still lists the node's previous address
  * @param nodeFailures empty unless this node is the metadata leader
- * @param isDiskStalled whether a write to the disk has not completed for 10 s
+ * @param isDiskStalled the result of its {@code DiskStallDetector}s
  */
 public record NodeStatus(
         long nodeId,
@@ -89,9 +89,22 @@ public record NodeStatus(
      * @param isServing false while it is restoring, or is unverified after a restart
      * @param isRestoring whether it is drifted or is copying a snapshot
      * @param leaderId 0 if it knows no leader
+     * @param lastLogTerm with {@code lastLogIndex}, the end of its Raft log while it knows no leader; otherwise 0
      */
     public record Replica(
-            int range, boolean isServing, boolean isRestoring, long leaderId, long appliedIndex, long commitIndex) {}
+            int range,
+            boolean isServing,
+            boolean isRestoring,
+            long leaderId,
+            long appliedIndex,
+            long commitIndex,
+            long lastLogTerm,
+            long lastLogIndex) {
+        public Replica(
+                int range, boolean isServing, boolean isRestoring, long leaderId, long appliedIndex, long commitIndex) {
+            this(range, isServing, isRestoring, leaderId, appliedIndex, commitIndex, 0, 0);
+        }
+    }
 
     /**
      * This node's replicas of one view.

@@ -18,6 +18,8 @@ import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.log.RaftLog;
+import io.rangeview.storage.log.StoredGroup;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.view.gate.GateStatus;
@@ -52,7 +54,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
         ShardStatistics statistics = shard.getStatistics();
         List<NodeStatus.Replica> replicas = new ArrayList<>();
         for (RangeMember member : shard.getReplicas().listMembers()) {
-            replicas.add(describeReplica(member));
+            replicas.add(describeReplica(member, shard.getRaftHost().getRaftLog()));
         }
         Map<Integer, ShardView> viewsById = new TreeMap<>();
         for (Table view : metadata.schema().getViews()) {
@@ -124,16 +126,23 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
         return member == null || member.info().hasSameEndpoint(self);
     }
 
-    private static NodeStatus.Replica describeReplica(RangeMember member) {
+    private static NodeStatus.Replica describeReplica(RangeMember member, RaftLog raftLog) {
         BaseReplica replica = member.getReplica();
         RaftGroup group = member.getRaftGroup();
+        StoredGroup log = group.getLeaderId() == ShardRuntime.NO_NODE
+                ? raftLog.getGroup(member.getKeyspace().range())
+                : StoredGroup.EMPTY;
         return new NodeStatus.Replica(
                 member.getKeyspace().range(),
                 replica != null && group.isVerified(),
                 replica == null,
                 group.getLeaderId(),
                 replica == null ? 0 : replica.getAppliedIndex(),
-                group.getCommitIndex());
+                group.getCommitIndex(),
+                log.termStarts().isEmpty()
+                        ? log.baseTerm()
+                        : log.termStarts().getLast().term(),
+                log.lastIndex());
     }
 
     private static PartitionReport describePartitions(Shard shard) {
