@@ -2,6 +2,7 @@ package io.rangeview.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
@@ -9,6 +10,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.server.directory.NodeMover;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -126,6 +128,15 @@ class CopiedClusterTest {
         assertThat(readIdentityFile(original.getDataDirectory(1))).isNotEqualTo(copiedIdentity);
         original.startNode(1);
         original.waitUntilHealthy();
+    }
+
+    /** The command has the same inputs as in {@link #wholeClusterMovesToNewAddresses}, so a fix needs a further one. */
+    @Test
+    @ExpectedFailure(message = "[refusal of move-node]")
+    void copyOfAStoppedNodeCannotTakeItsId() throws Exception {
+        copyCluster(1);
+
+        assertThat(catchThrowable(() -> moveNode(1))).as("refusal of move-node").isNotNull();
     }
 
     private void copyCluster(int nodeCount) throws IOException, InterruptedException {
