@@ -57,4 +57,4 @@ deletes of 33 MB of small cells, of 1.2 million cells, of sets of 1.8 million el
 - Concurrent large statements wait for each other. Of eight updates of 33 MB, seven ended in `WriteTimeout`.
 - A logged part of several rows that grow past 100 MiB between its check and its delivery waits until they shrink.
 - Two kinds of large cell keep their disk space until their table is dropped or their replica moves: one that 0.2.0 stored in a base
-  table under a full key beyond the 4 MiB, once it is replaced or deleted, and one under a hashed key whose view row a rebuild has hidden.
+  table under a full key beyond the 4 MiB, once it is replaced or deleted, and one under a hashed key whose view row a rebuild has hidden. The second was [fixed later](orphaned-hashed-cells.md).

@@ -9,6 +9,7 @@
 **Partial fix.** The command asks the admin port at the old address, and refuses if the same node id answers. An open port alone is no evidence, because nodes may exchange addresses.
 
 **What remains.** It cannot see an original that is stopped or unreachable, nor ask one without the superuser's password. A stopped original is the same state as a real move.
+So any check that refuses it also refuses the move from a dead machine. `CopiedClusterTest.copyOfAStoppedNodeCannotTakeItsId` is expected to fail.
 
 **Test.** `CopiedClusterTest.copyOfARunningNodeCannotTakeItsId`.
 

@@ -34,7 +34,7 @@ The rule does not check that the outage hit a replica of the waiting range. `Cha
 | Sessions in `MessageFuzzTest` | **Stricter than before**, when the test restarted all nodes to end their sessions and did not check the new rows. A forged sequence number is a false message with a valid checksum, which the guarantees exclude. Without the replacement, a write times out in one of four seeds |
 | `LeaderTest`: `TimeoutNow` | **A change of design.** The vote's log comparison keeps it safe. A new test shows that the old leader campaigns within two heartbeats if the target has missed an entry |
 | `LeaderTest`: stepping down | **A change of design**, of at most 100 ms. A leader without a quorum commits nothing and confirms no read, and no lease depends on it |
-| `DamagedRecordTest` | **Restored**, and it requires that no garbage remains. The scrub already deletes orphaned large cells. Those under [hashed keys](apply-memory.md) still stay on disk |
+| `DamagedRecordTest` | **Restored**, and it requires that no garbage remains. The scrub already deletes orphaned large cells. Those under hashed keys were [fixed later](orphaned-hashed-cells.md) |
 
 Since 76e7a6f, one check of the simulation became looser: a removed node gets no new request, and has 2 s to answer its last ones. `CqlServer` drains for as long.
 Three scripted tests changed their expectation with the product. `PageSnapshotTest` requires more snapshots to survive, `RepairWaitTest` keeps its old assertion in a second test,
@@ -69,4 +69,4 @@ Each was removed alone, and the test failed. "New" marks a guard for which the n
 | The pin of the change log | New: `ChangeLogPinTest` |
 | The stream's id, which replaced the subscription's | New: `FeedStreamTest.ignoresTheResetOfAnEarlierStream` |
 
-`PeerCopyTest` also passes if `SegmentLifecycle.startRebuild` does not spare the segments that await a copy. That guard has no test of its own.
+`PeerCopyTest` also passes if `SegmentLifecycle.startRebuild` does not spare the segments that await a copy. `SegmentLifecycleTest` covers that guard.
