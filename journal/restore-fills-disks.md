@@ -20,8 +20,8 @@
 **Test.** `JobDiskSpaceTest`. On three real nodes, a restore whose disks were shrunk after phase 0 failed with at least 86 MiB free.
 A build paused at 62 MiB, `status` named the nodes, and it finished on larger disks.
 
-**Cost.** A restore that would have ended with less than 64 MiB free now fails. The estimate includes cells that a pending range delete or
+**Cost.** A restore that would have ended with less than 64 MiB free now fails, such as the tester's on half-full disks of 870 MiB. The estimate includes cells that a pending range delete or
 column drop would remove. There are three more task types.
 
-**What remains.** The space of the staged rows returns with the next flush and collection, as after `DROP TABLE`. A node that is down during
+**What remains.** The space of the staged rows returns with the next flush and collection, as after `DROP TABLE`, which took 40 to 80 s. A node that is down during
 the load is not checked. Compactions and clients' writes can still use the reserve.
