@@ -37,6 +37,9 @@ final class ClientClock {
     private int uncertaintyMicros = 2 * MAX_UNCERTAINTY_MICROS;
     private int unansweredCount;
     private boolean hasSingleClock;
+    private boolean isOffsetConfirmed;
+    private long lastTimestampMicros;
+    private long lastArrivalMicros;
 
     private static final class Window {
         long minOffsetMicros = Long.MAX_VALUE;
@@ -53,11 +56,24 @@ final class ClientClock {
 
     /** Records a request that arrived at {@code monotonicMicros} of this node. */
     void addRequest(long timestampMicros, long monotonicMicros) {
+        isOffsetConfirmed = isOffsetConfirmed || isArrivingInRealTime(timestampMicros, monotonicMicros);
+        lastTimestampMicros = timestampMicros;
+        lastArrivalMicros = monotonicMicros;
         if (monotonicMicros >= nextSampleMicros) {
             countSample(monotonicMicros);
         }
         currentWindow.minOffsetMicros = Math.min(currentWindow.minOffsetMicros, monotonicMicros - timestampMicros);
         currentWindow.hasPipelined |= unansweredCount++ > 0;
+    }
+
+    /** Notes that no pause of this node has delayed the request that was just added. */
+    void confirmOffset() {
+        isOffsetConfirmed = true;
+    }
+
+    /** Returns false while all requests may be the backlog of a pause, whose delay {@link #estimateDelayMicros} would omit. */
+    boolean isOffsetConfirmed() {
+        return isOffsetConfirmed;
     }
 
     void addAnswer(long timestampMicros) {
@@ -89,6 +105,14 @@ final class ClientClock {
         return new IssueTime(
                 clusterMicros - delayMicros,
                 hasPipelined && hasSingleClock ? uncertaintyMicros : MIN_UNCERTAINTY_MICROS);
+    }
+
+    /** A backlog arrives at once, whereas a sequential client's requests are as far apart as their timestamps. */
+    private boolean isArrivingInRealTime(long timestampMicros, long monotonicMicros) {
+        long intervalMicros = monotonicMicros - lastArrivalMicros;
+        return currentWindow.sampleCount > 0
+                && unansweredCount == 0
+                && Math.abs(timestampMicros - lastTimestampMicros - intervalMicros) < intervalMicros / 8;
     }
 
     private void countSample(long monotonicMicros) {

@@ -14,9 +14,7 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
-import io.rangeview.query.api.IssueSchema;
 import io.rangeview.query.system.SystemTables;
-import io.rangeview.schema.Schema;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -175,11 +173,10 @@ public final class CqlServer implements AutoCloseable {
     }
 
     private void recordTick() {
-        Schema schema = context.database().getMetadata().schema();
         context.lateRequests()
                 .recordTick(
                         TimeUnit.NANOSECONDS.toMicros(System.nanoTime()),
-                        new IssueSchema(schema.version(), schema.nextTableId()));
+                        context.database().getMetadata().schema());
     }
 
     private void publishMetadata(ClusterMetadata metadata) {

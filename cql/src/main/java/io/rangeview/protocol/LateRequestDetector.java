@@ -2,6 +2,7 @@ package io.rangeview.protocol;
 
 import io.rangeview.query.api.IssueSchema;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Schema;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,41 +20,77 @@ final class LateRequestDetector {
     /** The time to read what the sockets have buffered during a pause. */
     private static final long BACKLOG_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    /** About the time for which Linux retransmits a TCP segment. An older timestamp counts as deliberate. */
+    private static final long MAX_NETWORK_DELAY_MICROS = TimeUnit.MINUTES.toMicros(15);
+
+    private static final int MAX_SCHEMA_COUNT = 1024;
+
+    /** By the first tick that had each schema. */
     private final NavigableMap<Long, IssueSchema> schemasByMicros = new ConcurrentSkipListMap<>();
+
     private volatile @Nullable Pause lastPause;
+    private volatile @Nullable Long lastTickMicros;
 
     private record Pause(long startMicros, long endMicros) {}
 
+    /**
+     * @param delayMicros the time between the request's issue and its arrival
+     * @param pauseDelayMicros the part of that time that a pause of this node explains
+     */
+    record Arrival(long monotonicMicros, long delayMicros, long pauseDelayMicros) {}
+
     /** Call this at least once a second. */
-    void recordTick(long monotonicMicros, IssueSchema schema) {
+    void recordTick(long monotonicMicros, Schema schema) {
         if (getUnrecordedPauseMicros(monotonicMicros) > 0) {
             lastPause = new Pause(monotonicMicros - getPauseDelayMicros(monotonicMicros), monotonicMicros);
         }
-        schemasByMicros.put(monotonicMicros, schema);
-        Long oldestMicros = schemasByMicros.floorKey(monotonicMicros - MAX_DELAY_MICROS);
-        if (oldestMicros != null) {
-            schemasByMicros.headMap(oldestMicros).clear();
+        IssueSchema previous = findSchemaAt(Long.MAX_VALUE);
+        if (previous.version() != schema.version()) {
+            schemasByMicros.put(monotonicMicros, IssueSchema.summarizeSchema(schema, previous));
+            if (schemasByMicros.size() > MAX_SCHEMA_COUNT) {
+                schemasByMicros.pollFirstEntry();
+            }
         }
+        lastTickMicros = monotonicMicros;
     }
 
     /**
-     * Returns the {@link IssueSchema} of a request that arrives at {@code monotonicMicros}.
+     * Estimates the delay of the request that was just added to {@code clientClock}.
      *
-     * @param ageMicros this node's time minus the request's timestamp
-     * @param connectionDelayMicros from {@link ClientClock#estimateDelayMicros}
+     * @param ageMicros this node's time minus {@code timestampMicros}
      */
-    IssueSchema findIssueSchema(long monotonicMicros, long ageMicros, long connectionDelayMicros) {
-        if (Math.max(ageMicros, connectionDelayMicros) <= ClusterClock.TOLERANCE_MICROS) {
-            return IssueSchema.NOT_LATE;
-        }
+    Arrival recordArrival(ClientClock clientClock, long timestampMicros, long monotonicMicros, long ageMicros) {
         long pauseDelayMicros = Math.min(ageMicros, getPauseDelayMicros(monotonicMicros));
+        if (pauseDelayMicros <= ClusterClock.TOLERANCE_MICROS) {
+            clientClock.confirmOffset();
+        }
+        long connectionDelayMicros = clientClock.estimateDelayMicros(timestampMicros, monotonicMicros);
+        if (clientClock.isOffsetConfirmed()) {
+            pauseDelayMicros = Math.min(pauseDelayMicros, connectionDelayMicros);
+        }
+        // A long delay of a recent timestamp means that a fast clock was corrected.
+        long maxDelayMicros = ageMicros > ClusterClock.TOLERANCE_MICROS ? MAX_NETWORK_DELAY_MICROS : MAX_DELAY_MICROS;
+        pauseDelayMicros = Math.max(0, pauseDelayMicros);
+        long delayMicros =
+                Math.max(pauseDelayMicros, connectionDelayMicros > maxDelayMicros ? 0 : connectionDelayMicros);
+        return new Arrival(monotonicMicros, delayMicros, pauseDelayMicros);
+    }
+
+    /** Returns the {@link IssueSchema} of a request that is planned at {@code monotonicMicros}. A stale plan is replaced at any time after the arrival. */
+    IssueSchema findIssueSchema(Arrival arrival, long monotonicMicros) {
+        long elapsedMicros = monotonicMicros - arrival.monotonicMicros();
         // The connection's delay does not count here, because a retry with a fixed timestamp would then never succeed.
-        if (pauseDelayMicros > MAX_DELAY_MICROS) {
+        if (arrival.pauseDelayMicros() + elapsedMicros > MAX_DELAY_MICROS) {
             return IssueSchema.EXPIRED;
         }
-        long delayMicros = Math.max(connectionDelayMicros, pauseDelayMicros);
-        Map.Entry<Long, IssueSchema> tick = schemasByMicros.floorEntry(monotonicMicros - delayMicros);
-        return delayMicros <= ClusterClock.TOLERANCE_MICROS || tick == null ? IssueSchema.NOT_LATE : tick.getValue();
+        return arrival.delayMicros() + elapsedMicros <= ClusterClock.TOLERANCE_MICROS
+                ? IssueSchema.NOT_LATE
+                : findSchemaAt(arrival.monotonicMicros() - arrival.delayMicros());
+    }
+
+    private IssueSchema findSchemaAt(long monotonicMicros) {
+        Map.Entry<Long, IssueSchema> entry = schemasByMicros.floorEntry(monotonicMicros);
+        return entry == null ? IssueSchema.NOT_LATE : entry.getValue();
     }
 
     /** Returns for how long a pause may have delayed a request. It reads the ticks first, because those are written last. */
@@ -66,8 +103,8 @@ final class LateRequestDetector {
     }
 
     private long getUnrecordedPauseMicros(long monotonicMicros) {
-        Map.Entry<Long, IssueSchema> tick = schemasByMicros.lastEntry();
-        long gapMicros = tick == null ? 0 : monotonicMicros - tick.getKey();
+        Long tickMicros = lastTickMicros;
+        long gapMicros = tickMicros == null ? 0 : monotonicMicros - tickMicros;
         return gapMicros > ClusterClock.TOLERANCE_MICROS ? gapMicros : 0;
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link RequestOrigin} of each statement of one connection. Confined to the connection's event loop. */
@@ -53,10 +54,10 @@ final class RequestTracker {
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
         long nowMicros = clusterMicros.orElseGet(() -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        IssueSchema issueSchema = lateRequests.findIssueSchema(
-                monotonicMicros,
-                nowMicros - timestampMicros,
-                clientClock.estimateDelayMicros(timestampMicros, monotonicMicros));
+        LateRequestDetector.Arrival arrival =
+                lateRequests.recordArrival(clientClock, timestampMicros, monotonicMicros, nowMicros - timestampMicros);
+        Supplier<IssueSchema> issueSchema =
+                () -> lateRequests.findIssueSchema(arrival, TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
         return client.withOrigin(new RequestOrigin(
                 issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros, 0, issueSchema));
     }

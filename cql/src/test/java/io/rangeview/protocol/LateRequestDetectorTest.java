@@ -5,24 +5,29 @@ import static io.rangeview.query.api.IssueSchema.NOT_LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.IssueSchema;
+import io.rangeview.schema.Schema;
 import io.rangeview.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LateRequestDetectorTest {
     private static final long SECOND = 1_000_000;
 
     private final LateRequestDetector detector = new LateRequestDetector();
 
+    private final ClientClock connection = new ClientClock();
+
     @Test
     void oldTimestampIsLateOnlyIfItsConnectionShowsTheDelay() {
-        recordTicks(0, 100);
+        recordTicks(0, 1000);
 
-        assertThat(findSchema(100, 3600, 0)).isEqualTo(NOT_LATE);
-        assertThat(findSchema(100, 13, 13)).isEqualTo(new IssueSchema(87, 1));
-        assertThat(findSchema(100, 90, 90)).as("a retry with a fixed timestamp").isEqualTo(NOT_LATE);
-        assertThat(findSchema(100, 0, 90)).as("a corrected clock").isEqualTo(NOT_LATE);
+        assertThat(findSchema(1000, 3600, 0)).isEqualTo(NOT_LATE);
+        assertThat(findSchema(1000, 13, 13).version()).isEqualTo(987);
+        assertThat(findSchema(1000, 90, 90).version()).isEqualTo(910);
+        assertThat(findSchema(1000, 950, 950))
+                .as("a deliberately old timestamp")
+                .isEqualTo(NOT_LATE);
+        assertThat(findSchema(1000, 0, 90)).as("a corrected clock").isEqualTo(NOT_LATE);
     }
 
     @Test
@@ -32,32 +37,86 @@ class LateRequestDetectorTest {
 
         recordTicks(280, 281);
         assertThat(findSchema(281, 265, 0)).isEqualTo(EXPIRED);
-        assertThat(findSchema(281, 13, 0)).isEqualTo(new IssueSchema(10, 1));
+        assertThat(findSchema(281, 13, 0).version()).isEqualTo(10);
         assertThat(findSchema(281, 1, 0)).isEqualTo(NOT_LATE);
 
         recordTicks(282, 300);
         assertThat(findSchema(300, 265, 0)).isEqualTo(NOT_LATE);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 270})
+    @Test
+    void offsetFromBeforeAPauseTellsASlowClockFromTheBacklog() {
+        recordTicks(0, 10);
+        sendRequest(connection, 10, 100);
+        recordTicks(280, 281);
+
+        assertThat(sendRequest(connection, 281, 365)).isEqualTo(EXPIRED);
+        assertThat(sendRequest(connection, 281, 113).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 281, 100)).isEqualTo(NOT_LATE);
+    }
+
+    @Test
+    void sequentialRequestsAfterAPauseTellASlowClockFromTheBacklog() {
+        recordTicks(0, 10);
+        recordTicks(30, 33);
+        sendRequest(connection, 30, 19);
+        connection.addAnswer(11 * SECOND);
+
+        assertThat(sendRequest(connection, 31, 5).version()).isEqualTo(10);
+        connection.addAnswer(26 * SECOND);
+        assertThat(sendRequest(connection, 32, 5)).isEqualTo(NOT_LATE);
+    }
+
+    @Test
+    void requestBecomesLateAfterItsArrival() {
+        recordTicks(0, 10);
+        LateRequestDetector.Arrival arrival = recordArrival(connection, 10, 0);
+        recordTicks(23, 24);
+
+        assertThat(detector.findIssueSchema(arrival, 11 * SECOND)).isEqualTo(NOT_LATE);
+        assertThat(detector.findIssueSchema(arrival, 24 * SECOND).version()).isEqualTo(10);
+        assertThat(detector.findIssueSchema(arrival, 280 * SECOND)).isEqualTo(EXPIRED);
+    }
+
+    @Test
     @ExpectedFailure(message = "[schema of the delayed request]")
-    void detectsTheDelaysThatOnlyTheDriverKnows(int delaySeconds) {
+    void detectsADelayOfOneSecond() {
         recordTicks(0, 300);
 
-        assertThat(findSchema(300, delaySeconds, delaySeconds))
+        assertThat(findSchema(300, 1, 1)).as("schema of the delayed request").isNotEqualTo(NOT_LATE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[schema of the delayed request]")
+    void requestExpiresAfterMinutesInTheNetwork() {
+        recordTicks(0, 300);
+
+        assertThat(findSchema(300, 270, 270))
                 .as("schema of the delayed request")
-                .isNotEqualTo(NOT_LATE);
+                .isEqualTo(EXPIRED);
     }
 
     /** The schema version equals the second. */
     private void recordTicks(int firstSecond, int lastSecond) {
         for (int second = firstSecond; second <= lastSecond; second++) {
-            detector.recordTick(second * SECOND, new IssueSchema(second, 1));
+            detector.recordTick(second * SECOND, new Schema(second, List.of(), List.of(), 1));
         }
     }
 
+    /** Uses a new connection. */
     private IssueSchema findSchema(int nowSeconds, int ageSeconds, int connectionDelaySeconds) {
-        return detector.findIssueSchema(nowSeconds * SECOND, ageSeconds * SECOND, connectionDelaySeconds * SECOND);
+        ClientClock clock = new ClientClock();
+        clock.addRequest((connectionDelaySeconds - ageSeconds) * SECOND, 0);
+        return sendRequest(clock, nowSeconds, ageSeconds);
+    }
+
+    private IssueSchema sendRequest(ClientClock clock, int nowSeconds, int ageSeconds) {
+        return detector.findIssueSchema(recordArrival(clock, nowSeconds, ageSeconds), nowSeconds * SECOND);
+    }
+
+    private LateRequestDetector.Arrival recordArrival(ClientClock clock, int nowSeconds, int ageSeconds) {
+        long timestampMicros = (nowSeconds - ageSeconds) * SECOND;
+        clock.addRequest(timestampMicros, nowSeconds * SECOND);
+        return detector.recordArrival(clock, timestampMicros, nowSeconds * SECOND, ageSeconds * SECOND);
     }
 }

@@ -8,7 +8,6 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
-import io.rangeview.schema.Schema;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,8 +77,7 @@ class ResendGuardTest {
                 "ALTER TABLE t DROP event;ALTER TABLE t ADD event timeuuid"
             })
     void lateAttemptIsNotAppliedAfterItsValuesWereRemovedByTheSchema(String statements) {
-        Schema schema = fixture.database.getMetadata().schema();
-        IssueSchema issueSchema = new IssueSchema(schema.version(), schema.nextTableId());
+        IssueSchema issueSchema = summarizeSchema();
         fixture.executeQuery("CREATE TABLE u (id int PRIMARY KEY)");
         sendLateInsert(issueSchema);
         List.of(statements.split(";", -1)).forEach(fixture::executeQuery);
@@ -87,6 +85,35 @@ class ResendGuardTest {
         QueryFixture.assertRefused(
                 () -> sendLateInsert(issueSchema), QueryException.Kind.WRITE_TIMEOUT, "truncated, dropped or altered");
         assertThat(fixture.selectValues("SELECT count(event) FROM t")).containsExactly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t ADD author text",
+                "ALTER TABLE t ADD note text",
+                "ALTER TABLE t DROP stops",
+                "ALTER TABLE t WITH default_time_to_live = 60"
+            })
+    void lateAttemptIsAppliedAfterAChangeThatRemovesNoneOfItsValues(String statement) {
+        fixture.executeQuery("ALTER TABLE t ADD note text");
+        fixture.executeQuery("ALTER TABLE t DROP note");
+        IssueSchema issueSchema = summarizeSchema();
+        fixture.executeQuery(statement);
+
+        sendLateInsert(issueSchema);
+        assertThat(fixture.selectValues("SELECT count(event) FROM t")).containsExactly(1L);
+    }
+
+    @Test
+    void lateAttemptIsAppliedToANewTableUntilThatIsTruncated() {
+        fixture.executeQuery("DROP TABLE t");
+        IssueSchema issueSchema = summarizeSchema();
+        fixture.executeQuery("CREATE TABLE t (id uuid PRIMARY KEY, event timeuuid)");
+        sendLateInsert(issueSchema);
+        fixture.executeQuery("TRUNCATE t");
+
+        QueryFixture.assertRefused(() -> sendLateInsert(issueSchema), QueryException.Kind.WRITE_TIMEOUT, "truncated");
     }
 
     @Test
@@ -119,8 +146,13 @@ class ResendGuardTest {
                 .endsWith(0L, 0L);
     }
 
+    private IssueSchema summarizeSchema() {
+        return IssueSchema.summarizeSchema(fixture.database.getMetadata().schema(), IssueSchema.NOT_LATE);
+    }
+
     private void sendLateInsert(IssueSchema issueSchema) {
-        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, issueSchema));
+        fixture.client =
+                QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, () -> issueSchema));
         fixture.executeQuery("INSERT INTO t (id, event) VALUES (" + KEY + ", now())");
     }
 

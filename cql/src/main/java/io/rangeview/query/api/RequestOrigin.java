@@ -1,6 +1,7 @@
 package io.rangeview.query.api;
 
 import io.rangeview.request.IssueTime;
+import java.util.function.Supplier;
 
 /**
  * What a connection knows about the request that is being executed.
@@ -8,18 +9,19 @@ import io.rangeview.request.IssueTime;
  * @param requestHash a hash of the statements, the values and the timestamp if the driver resends requests, else 0
  * @param connectionMicros the cluster time at which the connection was opened, or 0 if that is unknown
  * @param suspectedPauseMicros how far the driver timestamp is ahead of this node's time while no peer confirms that time, or 0
+ * @param issueSchema is evaluated for each plan of a write, because a request can also become late after its arrival
  */
 public record RequestOrigin(
         IssueTime issueTime,
         long requestHash,
         long connectionMicros,
         long suspectedPauseMicros,
-        IssueSchema issueSchema) {
+        Supplier<IssueSchema> issueSchema) {
     /** The origin of a request without a driver timestamp. */
     public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0, 0);
 
     public RequestOrigin(IssueTime issueTime, long requestHash, long connectionMicros) {
-        this(issueTime, requestHash, connectionMicros, 0, IssueSchema.NOT_LATE);
+        this(issueTime, requestHash, connectionMicros, 0, () -> IssueSchema.NOT_LATE);
     }
 
     public RequestOrigin withSuspectedPause(long pauseMicros) {

@@ -66,7 +66,7 @@ record ResendGuard(
 
     /** Times out a late request if no range could tell whether the driver's retry of it was applied. */
     private void checkDelay() {
-        IssueSchema issueSchema = execution.client().origin().issueSchema();
+        IssueSchema issueSchema = execution.client().origin().issueSchema().get();
         if (issueSchema.equals(IssueSchema.NOT_LATE)) {
             return;
         }
