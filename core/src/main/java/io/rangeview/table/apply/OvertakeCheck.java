@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -139,11 +140,12 @@ final class OvertakeCheck {
 
     /** @throws RequestException if an index or a removal, of the write or of one that has overtaken it, depends on their order */
     void checkListEdits() {
-        if (kind.isBatchPart() || write.conditions() != null) {
+        if (kind.isBatchPart() || write.conditions() != null || laterWrites.isEmpty()) {
             return;
         }
+        Set<Integer> storedHashes = RowAccessCollector.collectStoredListValues(table, write);
         for (RecentWrite later : laterWrites) {
-            if (later.isApplied() && later.overtakes(incoming) && later.mayDependOnListEditOf(incoming)) {
+            if (later.isApplied() && later.overtakes(incoming) && later.mayDependOnListEditOf(incoming, storedHashes)) {
                 throw createOrder()
                         .createRefusal(
                                 " is below that of a write of the same client that reached one of its lists first, and a removal or"

@@ -18,10 +18,14 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.ListAccess;
+import io.rangeview.table.changelog.RemovedValues;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link RowAccess}es of one write from its operations and conditions. */
@@ -77,6 +81,38 @@ final class RowAccessCollector {
         return List.copyOf(collector.rows);
     }
 
+    /** Returns the hashes, as in {@link RemovedValues}, of the list elements that {@code write} stores with its own timestamp. */
+    static Set<Integer> collectStoredListValues(BaseTable table, PartitionWrite write) {
+        RowAccessCollector collector = new RowAccessCollector(table);
+        Set<Integer> hashes = new IntHashSet();
+        for (RowOperation operation : write.operations()) {
+            if (operation instanceof RowOperation.Upsert upsert) {
+                collector.addStoredListValues(upsert, hashes);
+            }
+        }
+        return hashes;
+    }
+
+    private void addStoredListValues(RowOperation.Upsert upsert, Set<Integer> hashes) {
+        long rowHash = hashRow(upsert.clustering());
+        for (RowOperation.Assignment assignment : upsert.assignments()) {
+            CollectionType type = findListType(assignment.columnId());
+            if (type != null && assignment.value() != null) {
+                hashElements(rowHash, assignment.columnId(), type.decodeElements(assignment.value()))
+                        .forEach(hashes::add);
+            }
+        }
+        for (ElementUpdate update : upsert.elementUpdates()) {
+            CollectionType type = findListType(update.columnId());
+            byte[] value = update.value();
+            if (type != null && value != null && update.kind() != ElementUpdate.Kind.REMOVE) {
+                List<byte[]> elements =
+                        update.kind() == ElementUpdate.Kind.SET ? List.of(value) : type.decodeElements(value);
+                hashElements(rowHash, update.columnId(), elements).forEach(hashes::add);
+            }
+        }
+    }
+
     private RowAccess createAccess(RowOperation operation, boolean isExplicit) {
         RowAccess access = switch (operation) {
             case RowOperation.Upsert upsert -> createUpsertAccess(upsert);
@@ -99,13 +135,8 @@ final class RowAccessCollector {
         boolean mayDeleteValue = upsert.elementUpdates().stream()
                 .anyMatch(update -> update.kind() == ElementUpdate.Kind.REMOVE || update.value() == null);
         long storedMask = 0;
-        ListAccess lists = ListAccess.NONE;
         for (RowOperation.Assignment assignment : upsert.assignments()) {
             assignedMask |= RowAccess.getColumnBit(assignment.columnId());
-            CollectionType listType = findListType(assignment.columnId());
-            if (listType != null && assignment.value() != null) {
-                lists = lists.addAccess(new ListAccess(0, 0, 0, 0, createFilter(listType, assignment.value()), 0), 0);
-            }
             boolean storesValue = storesValue(assignment);
             mayDeleteValue |= !storesValue;
             storedMask |= storesValue ? RowAccess.getColumnBit(assignment.columnId()) : 0;
@@ -115,18 +146,20 @@ final class RowAccessCollector {
         long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
         long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;
         long updatedMask = 0;
+        long rowHash = hashRow(upsert.clustering());
+        ListAccess lists = ListAccess.NONE;
         for (ElementUpdate update : upsert.elementUpdates()) {
             long columnBit = RowAccess.getColumnBit(update.columnId());
             writtenMask |= columnBit;
             elementMask |= computeElementMask(update);
             CollectionType listType = findListType(update.columnId());
             if (listType != null) {
-                lists = lists.addAccess(createListAccess(listType, update), updatedMask & columnBit);
+                lists = lists.addAccess(createListAccess(rowHash, listType, update), updatedMask & columnBit);
             }
             updatedMask |= columnBit;
         }
         return new RowAccess(
-                hashRow(upsert.clustering()),
+                rowHash,
                 writtenMask,
                 assignedMask & ~OTHER_COLUMNS_BIT,
                 elementMask,
@@ -145,26 +178,26 @@ final class RowAccessCollector {
                 : null;
     }
 
-    private static ListAccess createListAccess(CollectionType type, ElementUpdate update) {
+    private static ListAccess createListAccess(long rowHash, CollectionType type, ElementUpdate update) {
         long columnBit = RowAccess.getColumnBit(update.columnId());
         byte[] value = update.value();
         if (value == null) {
-            return new ListAccess(0, 0, columnBit, columnBit, 0, 0);
+            return new ListAccess(0, 0, columnBit, columnBit, RemovedValues.NONE);
         }
         return switch (update.kind()) {
-            case ADD -> new ListAccess(0, 0, 0, 0, createFilter(type, value), 0);
-            case PREPEND -> new ListAccess(columnBit, 0, 0, 0, createFilter(type, value), 0);
-            case REMOVE -> new ListAccess(0, 0, 0, columnBit, 0, createFilter(type, value));
-            case SET -> new ListAccess(0, columnBit, columnBit, 0, ListAccess.createFilter(Hashes.hashBytes(value)), 0);
+            case ADD -> ListAccess.NONE;
+            case PREPEND -> new ListAccess(columnBit, 0, 0, 0, RemovedValues.NONE);
+            case REMOVE -> {
+                IntStream hashes = hashElements(rowHash, update.columnId(), type.decodeElements(value));
+                yield new ListAccess(0, 0, 0, columnBit, RemovedValues.collectHashes(hashes));
+            }
+            case SET -> new ListAccess(0, columnBit, columnBit, 0, RemovedValues.NONE);
         };
     }
 
-    private static long createFilter(CollectionType type, byte[] list) {
-        long filter = 0;
-        for (byte[] element : type.decodeElements(list)) {
-            filter |= ListAccess.createFilter(Hashes.hashBytes(element));
-        }
-        return filter;
+    private static IntStream hashElements(long rowHash, int columnId, List<byte[]> elements) {
+        return elements.stream()
+                .mapToInt(element -> Long.hashCode(Hashes.hashBytes(element) + 31 * rowHash + columnId));
     }
 
     private boolean storesValue(RowOperation.Assignment assignment) {

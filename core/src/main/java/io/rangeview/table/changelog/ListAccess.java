@@ -3,6 +3,7 @@ package io.rangeview.table.changelog;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.Set;
 
 /**
  * How a write changes the lists of one row. The masks have the column bits of {@link RowAccess}.
@@ -10,29 +11,11 @@ import io.rangeview.codec.Encodable;
  * @param unorderedMask a superset of the lists in which it stores an element by index, or to which it both appends and prepends
  * @param indexedMask the lists in which it sets or deletes an element by index
  * @param shrunkMask the lists from which it removes elements, by value or index
- * @param storedValues a Bloom filter of the elements that it stores
- * @param removedValues a Bloom filter of the elements that it removes by value
  */
 public record ListAccess(
-        long prependedMask,
-        long unorderedMask,
-        long indexedMask,
-        long shrunkMask,
-        long storedValues,
-        long removedValues)
+        long prependedMask, long unorderedMask, long indexedMask, long shrunkMask, RemovedValues removedValues)
         implements Encodable {
-    public static final ListAccess NONE = new ListAccess(0, 0, 0, 0, 0, 0);
-
-    /** A value sets one bit in each group of so many bits of a filter. */
-    private static final int GROUP_BITS = 16;
-
-    public static long createFilter(long valueHash) {
-        long filter = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += GROUP_BITS) {
-            filter |= 1L << (shift + Math.floorMod(valueHash >>> shift, GROUP_BITS));
-        }
-        return filter;
-    }
+    public static final ListAccess NONE = new ListAccess(0, 0, 0, 0, RemovedValues.NONE);
 
     /** @param commonMask the columns that both accesses write */
     public ListAccess addAccess(ListAccess other, long commonMask) {
@@ -44,8 +27,7 @@ public record ListAccess(
                 unorderedMask | other.unorderedMask | ((prependedMask ^ other.prependedMask) & commonMask),
                 indexedMask | other.indexedMask,
                 shrunkMask | other.shrunkMask,
-                storedValues | other.storedValues,
-                removedValues | other.removedValues);
+                removedValues.addValues(other.removedValues));
     }
 
     /** Returns the lists whose earlier writes cannot always be merged afterwards. */
@@ -57,11 +39,12 @@ public record ListAccess(
      * Returns whether an index or removal of this access or of {@code earlier} may name other elements if the two are reversed.
      *
      * @param overwrittenMask the columns that the earlier write replaces whole
+     * @param storedHashes of the list elements that the earlier write stores
      */
-    boolean mayDependOn(ListAccess earlier, long overwrittenMask) {
+    boolean mayDependOn(ListAccess earlier, long overwrittenMask, Set<Integer> storedHashes) {
         return (indexedMask & (earlier.prependedMask | earlier.shrunkMask | overwrittenMask)) != 0
                 || (earlier.indexedMask & (prependedMask | shrunkMask)) != 0
-                || containsValue(removedValues & earlier.storedValues);
+                || removedValues.mayContainAny(storedHashes);
     }
 
     @Override
@@ -69,7 +52,8 @@ public record ListAccess(
         writer.writeBoolean(!equals(NONE));
         if (!equals(NONE)) {
             writer.writeVarLong(prependedMask).writeVarLong(unorderedMask).writeVarLong(indexedMask);
-            writer.writeVarLong(shrunkMask).writeVarLong(storedValues).writeVarLong(removedValues);
+            writer.writeVarLong(shrunkMask);
+            removedValues.writeTo(writer);
         }
     }
 
@@ -80,17 +64,7 @@ public record ListAccess(
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readVarLong())
+                        RemovedValues.readFrom(reader))
                 : NONE;
-    }
-
-    private static boolean containsValue(long filter) {
-        for (int shift = 0; shift < Long.SIZE; shift += GROUP_BITS) {
-            if (((filter >>> shift) & ((1L << GROUP_BITS) - 1)) == 0) {
-                return false;
-            }
-        }
-        return true;
     }
 }

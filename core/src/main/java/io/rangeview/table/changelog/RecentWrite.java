@@ -7,6 +7,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.BatchRank;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -130,15 +131,24 @@ public record RecentWrite(
                         && row.mayShareRowWith(otherRow));
     }
 
-    /** Returns whether applying {@code earlier} after this write may change which list elements one of them names. */
-    public boolean mayDependOnListEditOf(RecentWrite earlier) {
+    /**
+     * Returns whether applying {@code earlier} after this write may change which list elements one of them names.
+     *
+     * @param storedHashes of the list elements that {@code earlier} stores
+     */
+    public boolean mayDependOnListEditOf(RecentWrite earlier, Set<Integer> storedHashes) {
         boolean isEqualEdit =
                 valueHash == earlier.valueHash && getListAccesses().equals(earlier.getListAccesses());
-        return !isEqualEdit
+        // Equal edits commute, unless the one with the lower timestamp names an element of the other, and loses to it.
+        boolean mayNameNewElement = timestampMicros != earlier.timestampMicros
+                && !storedHashes.isEmpty()
+                && getListAccesses().stream().anyMatch(lists -> (lists.shrunkMask() | lists.prependedMask()) != 0);
+        return (!isEqualEdit || mayNameNewElement)
                 && hasRowPair(
                         earlier,
                         (row, earlierRow) -> row.mayShareRowWith(earlierRow)
-                                && row.lists().mayDependOn(earlierRow.lists(), earlierRow.overwrittenMask()));
+                                && row.lists()
+                                        .mayDependOn(earlierRow.lists(), earlierRow.overwrittenMask(), storedHashes));
     }
 
     /** Returns the timestamp of the cells that it has stored without {@code USING TIMESTAMP}. */

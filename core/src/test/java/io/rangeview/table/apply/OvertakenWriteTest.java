@@ -383,6 +383,61 @@ class OvertakenWriteTest {
     }
 
     @Test
+    void overtakenAppendIsAppliedAfterTheRemovalOfManyOtherValues() {
+        String[] values = IntStream.range(0, 400).mapToObj(String::valueOf).toArray(String[]::new);
+        String[] addedValues = Arrays.copyOf(values, 200);
+        byte[] removedValues = encodeTexts(Arrays.copyOfRange(values, 200, 400));
+        write(createPipelined(2), updateElements(1, WAYPOINTS, ElementUpdate.Kind.REMOVE, null, removedValues));
+
+        assertThat(write(
+                        createPipelined(1),
+                        updateElements(1, WAYPOINTS, ElementUpdate.Kind.ADD, null, encodeTexts(addedValues))))
+                .isNull();
+        assertThat(range.readRows(WAYPOINTS)).containsExactly("[" + String.join(",", addedValues) + "]");
+    }
+
+    @Test
+    void overtakenAppendIsRefusedAfterARemovalOfMoreValuesThanAreRetained() {
+        byte[] values =
+                encodeTexts(IntStream.range(0, 400).mapToObj(String::valueOf).toArray(String[]::new));
+        write(createPipelined(2), updateElements(1, WAYPOINTS, ElementUpdate.Kind.REMOVE, null, values));
+
+        assertThat(write(createPipelined(1), parseListEdit("ADD 399"))).isEqualTo(Kind.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "REMOVE d; ADD d; INVALID; [a,b,c,d]",
+                "SET; PREPEND d; INVALID; [d,b,c]",
+                "SET e; PREPEND d; INVALID; [d,e,b,c]",
+                "REMOVE a; ADD d; ; [b,c,d,d]"
+            })
+    void equalListEditIsRefusedOnlyIfItMayNameAnElementOfTheOther(
+            String firstEdit, String secondEdit, Kind expectedFailure, String expectedList) {
+        RowOperation[] batch = {parseListEdit(firstEdit), parseListEdit(secondEdit)};
+        write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a", "b", "c")));
+        write(createPipelined(2), batch);
+
+        assertThat(write(createPipelined(1), batch)).isEqualTo(expectedFailure);
+        assertThat(range.readRows(WAYPOINTS)).containsExactly(expectedList);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after the append and its removal]")
+    void overtakenAppendDoesNotFollowItsEvictedRemoval() {
+        write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a")));
+        write(createPipelined(2), parseListEdit("REMOVE d"));
+        evictWrites();
+        write(createPipelined(1), parseListEdit("ADD d"));
+
+        assertThat(range.readRows(WAYPOINTS))
+                .as("list after the append and its removal")
+                .containsExactly("[a]");
+    }
+
+    @Test
     void indexWriteWaitsForACheckedAssignmentOfItsWriter() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
         PartitionWrite part = createWrite(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("first", "second")))
