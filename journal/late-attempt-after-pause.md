@@ -9,8 +9,8 @@ A range forgets a write after two to four minutes, and never refuses one to seve
 
 ## Fix
 
-`LateRequestDetector` notices the node's own pauses, and keeps its schema versions of the last minute. A write gets `WriteTimeout` without effect if a pause has
-delayed it by over a minute. So does one that a pause or its connection shows to be 2 s late, if its table has changed since.
+`LateRequestDetector` notices the node's own pauses, and keeps a summary of its last schemas. A write gets `WriteTimeout` without effect if a pause has
+delayed it by over a minute. So does one that a pause or its connection shows to be 2 s late, if a schema change [may have removed its values](added-column-times-out-writes.md) since.
 
 **Still open.** A delay of minutes in the network. The connection shows it, but a retry with a fixed timestamp, as `import` sends, looks the same, and would never succeed.
 An attempt that is under 2 s late, as after a speculative execution, can also follow a `TRUNCATE`.
@@ -18,8 +18,8 @@ An attempt that is under 2 s late, as after a speculative execution, can also fo
 ## Test
 
 `LateRequestDetectorTest`, and in `ResendGuardTest` `lateAttemptIsNotAppliedAfterItsValuesWereRemovedByTheSchema` and `attemptThatIsOverAMinuteLateIsNotApplied`.
-`detectsTheDelaysThatOnlyTheDriverKnows` is expected to fail.
+`detectsADelayOfOneSecond` and `requestExpiresAfterMinutesInTheNetwork` are expected to fail.
 
 ## Cost
 
-After a change of its table, a retry with an earlier timestamp can time out for up to a minute. So can a slow clock's writes for 10 s after a pause.
+After a truncation or drop, a retry with an earlier timestamp [can time out](late-attempt-follows-truncate.md). So can a [slow clock's first write](slow-clock-after-pause.md) after a pause.

@@ -9,8 +9,8 @@ Removals and indexes are resolved at their log position, and a list keeps no tom
 
 ## Fix
 
-A recent write records how it changes lists, with Bloom filters of the stored and removed values (`ListAccess`). An overtaken write is `Invalid` if the later
-one removed a value that it may store, or if one of them names an index and the other moves elements. Equal statements commute, and are exempt.
+A recent write records how it changes lists, with [hashes of the removed values](disjoint-list-edits.md) (`ListAccess`). An overtaken write is `Invalid` if the later
+one removed a value that it may store, or if one of them names an index and the other moves elements. Equal statements are exempt [if they commute](equal-list-edits.md).
 A removal or index write waits for its client's checked batch.
 
 Refusing after any removal was rejected, because threads that add and remove different values would fail. An overtaking write that has been evicted is not seen.
