@@ -5,10 +5,19 @@ import static io.rangeview.table.apply.ExtendedRange.encodeTexts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.rangeview.metrics.Counters;
+import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RowOperation;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.FaultInjector;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,14 +53,42 @@ final class LargeBatchTest {
 
     @Test
     void expiryDoesNotDecodeTheRangeTombstonesForEachRow() {
+        writeExpiredRowsAndRangeTombstones();
+
+        assertThat(measureAllocation(range::expireRows)).isLessThan(MAX_ALLOCATED_BYTES);
+        assertThat(range.listRecords(TestRange.VIEW_ID)).isEmpty();
+    }
+
+    /** RocksDB copies each value that it returns, whereas the simulated store allocates nothing. */
+    @Test
+    void expiryDoesNotReadTheRangeTombstonesForEachRow() {
+        writeExpiredRowsAndRangeTombstones();
+        AtomicLong readBytes = new AtomicLong();
+        StoreReader store = (StoreReader) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {StoreReader.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(range.range.baseStore, arguments);
+                    readBytes.addAndGet(result instanceof byte[] value ? value.length : 0);
+                    return result;
+                });
+        Entry entry = new Entry(
+                range.range.getAppliedIndex() + 1,
+                1,
+                EntryType.COMMAND,
+                Command.encodeExpireRows(range.getNowMicros()));
+
+        AppliedBatch batch = new BatchApplier(store, range.range.state, new FaultInjector(), new Counters())
+                .applyEntries(List.of(entry), new WriteSet());
+
+        assertThat(batch.deltas()).hasSizeGreaterThan(100);
+        assertThat(readBytes).hasValueLessThan(1 << 20);
+    }
+
+    private void writeExpiredRowsAndRangeTombstones() {
         range.write(IntStream.range(-500, 0)
                 .mapToObj(stop -> ExtendedRange.withTtl(1, ExtendedRange.assignText(stop, TestRange.DEPOT, "north")))
                 .toArray(RowOperation[]::new));
         measureBatch(index -> TestRange.deleteStops(2 * index, 2 * index + 1));
         range.advanceTime(Duration.ofSeconds(2));
-
-        assertThat(measureAllocation(range::expireRows)).isLessThan(MAX_ALLOCATED_BYTES);
-        assertThat(range.listRecords(TestRange.VIEW_ID)).isEmpty();
     }
 
     private long measureBatch(IntFunction<RowOperation> operationFactory) {
