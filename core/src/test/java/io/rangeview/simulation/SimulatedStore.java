@@ -26,6 +26,7 @@ public final class SimulatedStore implements Store {
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
+    private long hungFlushNumber = Long.MAX_VALUE;
     private boolean exceedsScanCache;
     private long cachingSnapshotCount;
     private long flushCount;
@@ -97,12 +98,12 @@ public final class SimulatedStore implements Store {
 
     @Override
     public long getNextFlushNumber() {
-        return flushCount + automaticFlushCount + 1;
+        return Math.min(flushCount + automaticFlushCount, hungFlushNumber) + 1;
     }
 
     @Override
     public boolean isFlushComplete(long flushNumber) {
-        return flushNumber <= flushCount + automaticFlushCount;
+        return flushNumber <= flushCount + automaticFlushCount && flushNumber < hungFlushNumber;
     }
 
     @Override
@@ -166,6 +167,11 @@ public final class SimulatedStore implements Store {
 
     public void setExceedsScanCache(boolean exceedsScanCache) {
         this.exceedsScanCache = exceedsScanCache;
+    }
+
+    /** Makes the flush numbers show that the latest flush has not ended. */
+    public void setLastFlushHung(boolean isHung) {
+        hungFlushNumber = isHung ? flushCount + automaticFlushCount : Long.MAX_VALUE;
     }
 
     public void setNearWriteStall(boolean isNearWriteStall) {

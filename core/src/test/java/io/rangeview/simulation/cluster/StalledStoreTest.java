@@ -28,6 +28,21 @@ final class StalledStoreTest {
         });
     }
 
+    @Test
+    void reportsAHungFlushUntilItEnds() {
+        stalled.getDisk().getBaseStore().setLastFlushHung(true);
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.getStatus(stalled).isDiskStalled())
+                .as("stalled during the flush")
+                .isTrue();
+
+        stalled.getDisk().getBaseStore().setLastFlushHung(false);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getStatus(stalled).isDiskStalled())
+                .as("stalled after the flush")
+                .isFalse();
+    }
+
     private void assertHungWorkersAreReported(Runnable requestSender) {
         cluster.runFor(Duration.ofSeconds(20));
         stalled.getProcess().setWorkerDelayNanos(Duration.ofSeconds(90).toNanos());

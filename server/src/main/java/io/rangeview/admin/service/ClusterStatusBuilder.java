@@ -41,6 +41,12 @@ import java.util.stream.IntStream;
 final class ClusterStatusBuilder {
     private static final int MAX_LISTED_RANGES = 8;
 
+    /** The applied index alone would not do, because a restart rewinds it to the last flush. */
+    private static final Comparator<NodeStatus.Replica> LOG_ORDER = Comparator.comparingLong(
+                    NodeStatus.Replica::lastLogTerm)
+            .thenComparingLong(NodeStatus.Replica::lastLogIndex)
+            .thenComparingLong(NodeStatus.Replica::appliedIndex);
+
     private record ReplicaKey(long nodeId, int range) {}
 
     private final ClusterMetadata metadata;
@@ -165,7 +171,9 @@ final class ClusterStatusBuilder {
         List<Long> liveNodeIds = new ArrayList<>(placement.replicas());
         liveNodeIds.retainAll(statuses.keySet());
         if (leader.isEmpty()) {
-            liveNodeIds.sort(Comparator.comparingLong(nodeId -> -getAppliedIndex(nodeId, range)));
+            liveNodeIds.sort(Comparator.comparing(
+                    nodeId -> reportedReplicas.get(new ReplicaKey(nodeId, range)),
+                    Comparator.nullsLast(LOG_ORDER.reversed())));
         }
         return new RangeSummary(
                 range,
@@ -248,6 +256,10 @@ final class ClusterStatusBuilder {
                 problems.add("node " + node.address() + " (id " + node.id()
                         + ") is down, and a restart needs a majority of the members; start it or run remove-node");
             }
+            if (!node.live() && node.replicaCount() == 0 && isSuspendedMetadataVoter(node.id())) {
+                problems.add("node " + node.address() + " (id " + node.id()
+                        + ") is down and is a voter of the metadata group; start it or run remove-node");
+            }
             if (!node.live() && node.replicaCount() > 0) {
                 problems.add("node " + node.address() + " (id " + node.id() + ") is down and holds "
                         + node.replicaCount() + " replicas");
@@ -259,6 +271,14 @@ final class ClusterStatusBuilder {
                                 + "; restart it, or add a node and remove it"));
             }
         }
+    }
+
+    private boolean isSuspendedMetadataVoter(long nodeId) {
+        NodeStatus leaderStatus = statuses.get(metadataLeaderId);
+        return leaderStatus != null
+                && leaderStatus.quorums().stream()
+                        .anyMatch(quorum -> quorum.groupId() < 0
+                                && quorum.suspendedNodeIds().contains(nodeId));
     }
 
     private void checkDiskSpace(NodeSummary node) {
@@ -352,11 +372,6 @@ final class ClusterStatusBuilder {
                 .limit(MAX_LISTED_RANGES)
                 .map(String::valueOf)
                 .collect(Collectors.joining(", ", "", ranges.size() > MAX_LISTED_RANGES ? ", ..." : ""));
-    }
-
-    private long getAppliedIndex(long nodeId, int range) {
-        NodeStatus.Replica replica = reportedReplicas.get(new ReplicaKey(nodeId, range));
-        return replica == null ? 0 : replica.appliedIndex();
     }
 
     private boolean isLeader(long nodeId, int range) {

@@ -218,6 +218,32 @@ class ClusterStatusBuilderTest {
         assertThat(buildStatus().problems()).isEmpty();
     }
 
+    @Test
+    void isUnhealthyWhileAMetadataVoterWithoutReplicasIsDown() {
+        node.addMember(4, "127.0.0.4");
+        NodeStatus leader = node.statuses.get(1L);
+        var quorum = new QuorumStatus(-1, true, List.of(4L), null, List.of());
+        node.statuses.put(1L, FakeNode.createStatus(1, leader.replicas(), List.of(quorum), leader.views()));
+
+        assertProblem(
+                "node 127.0.0.4 (id 4) is down and is a voter of the metadata group; start it or run remove-node");
+    }
+
+    /** {@code recover-range} keeps the first. */
+    @Test
+    void listsTheLiveReplicaWithTheMostRecentLogFirst() {
+        List<NodeStatus.Replica> replicas = List.of(
+                new NodeStatus.Replica(0, true, false, 0, 50, 50, 1, 90),
+                new NodeStatus.Replica(0, true, false, 0, 40, 40, 2, 60),
+                new NodeStatus.Replica(0, false, false, 0, 10, 10, 2, 70));
+        for (int index = 0; index < replicas.size(); index++) {
+            node.statuses.put(index + 1L, FakeNode.createStatus(index + 1L, List.of(replicas.get(index)), List.of()));
+        }
+
+        assertThat(buildStatus().ranges().getFirst().liveReplicas())
+                .containsExactly("127.0.0.3", "127.0.0.2", "127.0.0.1");
+    }
+
     private void setPlacements(List<Long> replicaIds, ReplicaMove move) {
         ClusterMetadata old = node.getMetadata();
         var placement = new RangePlacement(2, 1, replicaIds, List.of(), move);
