@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowPrefetcher {
     private static final int SLOT_COUNT = 2048;
+    private static final int MAX_KEY_BYTES = 2 << 10;
     private static final int MAX_VALUE_BYTES = 8 << 10;
 
     /** RocksDB waits for the disk once for each row, so this bounds the duration of a call. */
@@ -63,7 +64,7 @@ final class RowPrefetcher {
             }
         }
         for (PrefetchedRow row : neededKeys.size() < MIN_BATCH_ROWS ? readEachRow(neededKeys) : readBatch(neededKeys)) {
-            if (row.value() == null || row.value().length <= MAX_VALUE_BYTES) {
+            if (row.key().length <= MAX_KEY_BYTES && (row.value() == null || row.value().length <= MAX_VALUE_BYTES)) {
                 currentSlots.set(getSlotIndex(row.key()), row);
             }
         }

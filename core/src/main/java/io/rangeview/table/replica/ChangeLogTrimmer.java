@@ -1,7 +1,9 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.ChangeLogRecord;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ final class ChangeLogTrimmer {
     private final NavigableMap<Long, Long> expiryNanosByPinnedIndex = new TreeMap<>();
 
     private boolean isTrimming;
+    private long retainedBytes;
 
     ChangeLogTrimmer(ShardRuntime runtime) {
         this.runtime = runtime;
@@ -31,25 +34,41 @@ final class ChangeLogTrimmer {
     }
 
     /** Deletes the records that are older than {@code retention} or not among the latest {@code maxBytes}. */
-    void trimChangeLog(BaseReplica replica, Duration retention, long maxBytes) {
+    void trimChangeLog(BaseReplica replica, Duration retention, long maxBytes, boolean keepsPinnedRecords) {
         if (isTrimming || !runtime.clusterClock().isSynchronized()) {
             return;
         }
         isTrimming = true;
         BaseReplica.ChangeLogExtent extent = replica.getChangeLogExtent();
-        long keptIndex = Math.min(extent.checkpointIndex(), getPinnedIndex());
+        long keptIndex = Math.min(extent.checkpointIndex(), keepsPinnedRecords ? getPinnedIndex() : Long.MAX_VALUE);
         long cutoffTimeMicros = runtime.clusterClock().getTimeMicros() - TimeUnit.MICROSECONDS.convert(retention);
         ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();
         runtime.backgroundWorkers()
-                .run(
-                        () -> replica.getStore()
-                                .write(changeLog.planTrim(keptIndex, cutoffTimeMicros, extent.byteCount() - maxBytes)),
+                .submit(
                         () -> {
+                            replica.getStore()
+                                    .write(changeLog.planTrim(
+                                            keptIndex, cutoffTimeMicros, extent.byteCount() - maxBytes));
+                            try (StoreIterator records = changeLog.openIterator(0, false)) {
+                                return records.next()
+                                        ? extent.byteCount()
+                                                - ChangeLogRecord.decode(records.getValue())
+                                                        .byteOffset()
+                                        : 0;
+                            }
+                        },
+                        byteCount -> {
+                            retainedBytes = byteCount;
                             isTrimming = false;
                             barrier.endTask();
                         });
+    }
+
+    /** Returns the size of the change log after the last trimming. */
+    long getRetainedBytes() {
+        return retainedBytes;
     }
 
     /** Returns the lowest index whose pin has not expired, or {@code Long.MAX_VALUE}. */

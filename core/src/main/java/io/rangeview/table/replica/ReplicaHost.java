@@ -146,10 +146,15 @@ public final class ReplicaHost {
         listReplicas().forEach(replica -> replica.getProposer().proposeMaintenance());
     }
 
-    /** Trims each change log to {@code retention}, and all of them together to {@code maxBytes}. */
+    /** Trims each change log to {@code retention}, and all of them together to {@code maxBytes}. Pins can keep twice that. */
     public void trimChangeLogs(Duration retention, long maxBytes) {
+        long totalBytes = listReplicas().stream()
+                .mapToLong(replica -> replica.getMember().getChangeLogTrimmer().getRetainedBytes())
+                .sum();
         for (BaseReplica replica : listReplicas()) {
-            replica.getMember().getChangeLogTrimmer().trimChangeLog(replica, retention, maxBytes / members.size());
+            replica.getMember()
+                    .getChangeLogTrimmer()
+                    .trimChangeLog(replica, retention, maxBytes / members.size(), totalBytes / 2 <= maxBytes);
         }
     }
 

@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.EventLoop;
 import java.util.LinkedHashSet;
 
@@ -54,13 +55,19 @@ public final class StepScheduler {
     }
 
     private void chargeStep() {
-        budget.paceRead(
-                priority,
-                STEP_COST_BYTES,
-                0,
-                () -> loop.schedule(loads.getMaxViewLagNanos(), () -> {
-                    isBusy = false;
-                    startNextStep();
-                }));
+        budget.paceRead(priority, STEP_COST_BYTES, 0, () -> pauseForViews(loads.getMaxViewLagNanos()));
+    }
+
+    /** After a pause of the nodes or their disks, a lag of any length can end at once. So a long one is measured again. */
+    private void pauseForViews(long remainingNanos) {
+        long delayNanos = Math.min(remainingNanos, ServiceLimits.MAX_VIEW_LAG_NANOS);
+        loop.schedule(delayNanos, () -> {
+            if (delayNanos < remainingNanos) {
+                pauseForViews(Math.min(remainingNanos - delayNanos, loads.getMaxViewLagNanos()));
+            } else {
+                isBusy = false;
+                startNextStep();
+            }
+        });
     }
 }

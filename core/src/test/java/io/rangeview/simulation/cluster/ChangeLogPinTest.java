@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -38,5 +40,51 @@ final class ChangeLogPinTest {
 
         assertThat(cluster.sumCounter(Counter.SCANNED_BASE_ROWS)).isEqualTo(3 * ROW_COUNT);
         cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void stalledBuildDoesNotLetTheChangeLogGrowWithoutABound() {
+        long maxBytes = 256 << 10;
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        var options = new NodeOptions(
+                defaults.requestTimeout(),
+                Duration.ofSeconds(2),
+                maxBytes,
+                defaults.queueBytes(),
+                defaults.queueBytes());
+        var cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),
+                options,
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        Machine machine = cluster.getMachine(0);
+        cluster.writeRows(machine, 100, 1, 10);
+        cluster.getMachines()
+                .forEach(source -> source.callNode(node -> {
+                    node.getFaultInjector().setChunkDivisor(100);
+                    node.getFaultInjector().setCopyChunkDelay(DELAY_PER_ROW);
+                }));
+        cluster.writeRows(machine, 200, 1, 20_000);
+        cluster.startView(DRIVER_VIEW);
+        cluster.runFor(Duration.ofMinutes(2));
+
+        for (int driver = 0; driver < 300; driver++) {
+            cluster.writeRows(machine, 50, driver, 10);
+            cluster.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(measureChangeLogBytes(machine)).isLessThan(5 * maxBytes / 2);
+    }
+
+    private static long measureChangeLogBytes(Machine machine) {
+        long byteCount = 0;
+        try (StoreIterator records = machine.getDisk()
+                .getBaseStore()
+                .openIterator(Family.CHANGE_LOG, new byte[0], new byte[] {-1, -1}, false, true)) {
+            while (records.next()) {
+                byteCount += records.getValue().length;
+            }
+        }
+        return byteCount;
     }
 }

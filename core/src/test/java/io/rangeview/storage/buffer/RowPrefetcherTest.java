@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,23 @@ final class RowPrefetcherTest {
 
             assertThatThrownBy(() -> checkRows(stores.getBaseStore(), 1000)).isInstanceOf(CorruptionException.class);
         }
+    }
+
+    @Test
+    void retainsNoLongKey() {
+        List<byte[]> readKeys = new ArrayList<>();
+        var countingPrefetcher = new RowPrefetcher(
+                key -> {
+                    readKeys.add(key);
+                    return new byte[1];
+                },
+                _ -> List.of());
+        byte[] longKey = new byte[60_000];
+
+        countingPrefetcher.prefetchRows(List.of(longKey), _ -> true);
+        countingPrefetcher.readRow(longKey);
+
+        assertThat(readKeys.size()).as("reads of the database").isEqualTo(2);
     }
 
     private void writeRowsAndClose(int valueBytes) {
