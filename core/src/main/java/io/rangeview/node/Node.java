@@ -6,11 +6,14 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.view.gate.ViewGate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -82,6 +85,22 @@ public final class Node {
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
                 .thenApply(shardStatuses -> builder.buildStatus(shardStatuses, metadataService.listNodeFailures()));
+    }
+
+    /** Polls the {@link SurvivorCheck} of this node's replica of each of {@code ranges}, and returns the results by range. */
+    public CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(List<Integer> ranges) {
+        return this.<Map<Integer, SurvivorCheck.Result>>callShards((shard, future) ->
+                        future.complete(shard.getReplicas().listReplicas().stream()
+                                .filter(replica -> ranges.contains(replica.getRange()))
+                                .collect(Collectors.toMap(
+                                        BaseReplica::getRange,
+                                        replica -> replica.getSurvivorCheck().pollResult()))))
+                .thenApply(shardResults -> {
+                    Map<Integer, SurvivorCheck.Result> results = new TreeMap<>();
+                    ranges.forEach(range -> results.put(range, SurvivorCheck.Result.DAMAGED));
+                    shardResults.forEach(results::putAll);
+                    return results;
+                });
     }
 
     /** Returns the latencies of the requests that this node coordinated. It may include tables that were dropped. */

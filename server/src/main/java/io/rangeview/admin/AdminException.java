@@ -7,6 +7,9 @@ public final class AdminException extends RuntimeException {
     /** The status code when no HTTP response arrived. */
     public static final int NO_RESPONSE = 0;
 
+    /** The status code when the node has started work that the request needs. The client repeats the request until it has another result. */
+    public static final int HTTP_TOO_EARLY = 425;
+
     private static final long serialVersionUID = 1;
 
     private final int statusCode;

@@ -13,6 +13,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.protocol.CqlServer;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.net.InetAddress;
@@ -77,6 +78,12 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public CompletableFuture<Map<Integer, TableLatencies>> getLatenciesByTableId() {
         return node.getLatenciesByTableId();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(
+            Map<Integer, Long> survivorIdsByRange) {
+        return statusExchange.pollSurvivorChecks(survivorIdsByRange);
     }
 
     @Override

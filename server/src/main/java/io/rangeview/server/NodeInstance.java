@@ -192,7 +192,10 @@ final class NodeInstance {
                                 status.withProcess(diskMeter.addDiskState(process), diskMeter.getLatestFreeBytes()))
                 .thenApply(status -> status.withRefusalCounts(refusalCounts));
         StatusExchange statusExchange = new StatusExchange(
-                runtime.getShards().getFirst(), internodeServer.getTransports().getFirst(), localStatusSupplier);
+                runtime.getShards().getFirst(),
+                internodeServer.getTransports().getFirst(),
+                localStatusSupplier,
+                node::pollSurvivorChecks);
         statusExchange.start();
         internodeServer.start();
         node.getMetadataService()

@@ -56,12 +56,21 @@ record NodeTransitions(MetadataDraft draft) {
         return CommandResult.ACCEPTED;
     }
 
-    /** Ends the joins, oldest first, for which every range has the replica count that the new node count requires. */
+    /**
+     * Ends the joins, oldest first, for which every range has the replica count that the new node count requires. A second node must itself
+     * hold every range, or else a dead one would be joined by its replacement's copies.
+     */
     void completeJoins() {
         for (Member member : draft.members) {
             if (member.isJoining() && member.isActive()) {
                 int nodeCount = draft.getMetadata().countJoinedMembers() + 1;
-                if (getMinReplicaCount() >= Math.min(RangePlacement.REPLICA_COUNT, nodeCount)) {
+                boolean isPartialSecondNode = nodeCount == 2
+                        && draft.ranges.stream()
+                                .anyMatch(placement -> !placement.replicas().contains(member.getId()));
+                int requiredCount = isPartialSecondNode
+                        ? RangePlacement.REPLICA_COUNT
+                        : Math.min(RangePlacement.REPLICA_COUNT, nodeCount);
+                if (getMinReplicaCount() >= requiredCount) {
                     replaceMember(member, member.withJoining(false));
                 }
             }

@@ -52,6 +52,7 @@ public final class BaseReplica {
     private final WriteProposer proposer;
     private final ChainVerifier verifier;
     private final ReplicaAudit audit;
+    private final SurvivorCheck survivorCheck;
     private final ApplyCost applyCost;
     private final DeletedSpans deletedSpans;
     private final PendingDeleteTracker pendingDeletes;
@@ -105,6 +106,7 @@ public final class BaseReplica {
         this.proposer = new WriteProposer(proposerEnvironment, this);
         this.verifier = new ChainVerifier(environment.runtime(), chainSender, this, observer);
         this.audit = new ReplicaAudit(environment, this);
+        this.survivorCheck = new SurvivorCheck(environment, this);
     }
 
     public int getRange() {
@@ -190,6 +192,10 @@ public final class BaseReplica {
 
     public PendingDeleteTracker getPendingDeletes() {
         return pendingDeletes;
+    }
+
+    public SurvivorCheck getSurvivorCheck() {
+        return survivorCheck;
     }
 
     public ChainVerifier getVerifier() {

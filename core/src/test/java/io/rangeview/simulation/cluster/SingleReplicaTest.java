@@ -18,8 +18,10 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -31,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ranges with one replica, in a cluster of several nodes. */
 final class SingleReplicaTest {
     private static final Table OTHER_TABLE = Shipments.createTable(9);
+
+    /** A partition that is not in the range of partition 0, which {@link #addNodesThatCannotCopyOneRange} leaves uncopied. */
+    private static final int COPIED_ROW_ID = 3;
 
     @Test
     void overriddenRangeRefusesWritesUntilItHasASecondReplica() {
@@ -347,6 +352,109 @@ final class SingleReplicaTest {
                 .isFalse();
         assertThat(cluster.getMachine(0).getMetadata().ranges().getFirst().epoch())
                 .isZero();
+    }
+
+    @Test
+    void intactFounderPassesTheSurvivorCheckWithAndWithoutTheJoiningNode() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
+
+        killSecondNode(cluster);
+
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
+    }
+
+    @Test
+    void survivorCheckFindsMissingRowsUntilTheJoiningNodeHasRestoredThem() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        killSecondNode(cluster);
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
+        cluster.allowDrift();
+        WriteSet damage = new WriteSet();
+        damage.delete(
+                Family.ROWS,
+                RowKeys.encodeRowKey(
+                        Shipments.TABLE, List.of(Values.encodeInt(COPIED_ROW_ID)), List.of(Values.encodeInt(0))));
+        cluster.getMachine(0).getDisk().getBaseStore().write(damage);
+
+        // The first check detects the damage. At the second, the replica serves its other tables again.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.runFor(Duration.ofSeconds(30));
+            assertThat(checkFounder(cluster)).containsOnlyOnce(SurvivorCheck.Result.DAMAGED);
+        }
+
+        cluster.startMachine(cluster.getMachine(1));
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
+        removeNode(cluster, 1);
+        assertFounderServesAlone(cluster, 20);
+    }
+
+    @Test
+    void survivorCheckFailsAfterARestartWithoutTheJoiningNode() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        killSecondNode(cluster);
+
+        cluster.getMachine(0).getProcess().kill();
+        cluster.startMachine(cluster.getMachine(0));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.UNVERIFIED_DISK);
+    }
+
+    @Test
+    void survivorCheckFailsAfterAMissedUpdate() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        cluster.allowDrift();
+        cluster.getMachine(1).callNode(node -> node.getFaultInjector().dropMessages(Channel.CHAIN, Integer.MAX_VALUE));
+        cluster.getMachine(0).callNode(node -> {
+            node.getFaultInjector().dropMessages(Channel.CHAIN, Integer.MAX_VALUE);
+            node.getFaultInjector().skipWrites(1);
+        });
+        writeRow(cluster, COPIED_ROW_ID);
+
+        killSecondNode(cluster);
+
+        assertThat(checkFounder(cluster)).containsOnlyOnce(SurvivorCheck.Result.UNVERIFIED_WRITE);
+    }
+
+    @Test
+    void deadJoiningNodeIsRemovableAfterAnotherHasCopiedTheRemainingRanges() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        killSecondNode(cluster);
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.addMachine();
+        cluster.runFor(Duration.ofSeconds(120));
+        assertThat(cluster.getMachine(0).getMetadata().ranges())
+                .allMatch(placement -> placement.replicas().size() == 2);
+
+        removeNode(cluster, 1);
+
+        assertThat(cluster.getMachine(0).getMetadata().members()).hasSize(2);
+        IntStream.range(20, 40).forEach(id -> writeRow(cluster, id));
+        assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(40);
+        assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(40);
+    }
+
+    private static void killSecondNode(ScriptedCluster cluster) {
+        cluster.getMachine(1).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    /** Returns the final results of the ranges that have two replicas. */
+    private static Collection<SurvivorCheck.Result> checkFounder(ScriptedCluster cluster) {
+        ClusterMetadata metadata = cluster.getMachine(0).getMetadata();
+        List<Integer> ranges = IntStream.range(0, metadata.ranges().size())
+                .filter(range -> metadata.getReplicas(range).size() == 2)
+                .boxed()
+                .toList();
+        Collection<SurvivorCheck.Result> results = List.of(SurvivorCheck.Result.RUNNING);
+        for (int pollCount = 0; pollCount < 60 && results.contains(SurvivorCheck.Result.RUNNING); pollCount++) {
+            results =
+                    cluster.callNode(0, node -> node.pollSurvivorChecks(ranges)).values();
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        return results;
     }
 
     private static void removeNode(ScriptedCluster cluster, int machineIndex) {

@@ -8,6 +8,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ public interface AdministeredNode {
 
     /** Returns the status of each node that answers in time, this one included, by node id. */
     CompletableFuture<Map<Long, NodeStatus>> collectStatuses();
+
+    /** See {@link StatusExchange#pollSurvivorChecks}. */
+    CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(Map<Integer, Long> survivorIdsByRange);
 
     /** Returns whether this node currently hears from {@code nodeId}, which may be its own id. */
     boolean isReachable(long nodeId);

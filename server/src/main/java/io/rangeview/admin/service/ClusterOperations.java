@@ -15,8 +15,9 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.table.replica.SurvivorCheck;
 import java.net.InetAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -43,12 +44,16 @@ final class ClusterOperations {
                 metadata, statuses, node.getMetadataService().getLeaderId(), node::isReachable);
     }
 
-    /** If a live node has moved to a dead member's address, the address means the dead one. */
+    /** If a live node has moved to a dead member's address, the address means the dead one. A replaced member leaves by itself, unless it blocks ranges. */
     RemovalResponse removeNode(String address) {
         ClusterMetadata metadata = metadataAccess.readLatest();
         Member member = selectMember(
                 listMembersAt(metadata, address),
-                candidate -> candidate.leaveCause() != LeaveCause.REPLACED && !node.isReachable(candidate.getId()));
+                candidate -> candidate.leaveCause() == LeaveCause.REPLACED
+                        ? !new JoinRevocation(metadata, candidate)
+                                .findSurvivorIdsByRange()
+                                .isEmpty()
+                        : !node.isReachable(candidate.getId()));
         checkSurvivorsAreIntact(new JoinRevocation(metadata, member).findSurvivorIdsByRange(), address);
         metadataAccess.submitCommand(new MetadataCommand.RemoveNode(member.getId()));
         return new RemovalResponse("node " + address + " (id " + member.getId() + ") is leaving", member.getId());
@@ -89,22 +94,32 @@ final class ClusterOperations {
         if (survivorIdsByRange.isEmpty()) {
             return;
         }
-        Map<Long, NodeStatus> statuses = collectStatuses();
-        survivorIdsByRange.forEach((range, survivorId) -> {
-            NodeStatus status = statuses.get(survivorId);
-            if (status == null || !hasIntactReplica(status, range)) {
+        Map<Integer, SurvivorCheck.Result> results =
+                MetadataAccess.awaitResult(node.pollSurvivorChecks(survivorIdsByRange), "the node is stalled");
+        for (int range : survivorIdsByRange.keySet()) {
+            String cause = describeFailure(results.get(range));
+            if (cause != null) {
                 throw new AdminException(
                         HTTP_CONFLICT,
-                        "cannot remove node " + address + ": the other replica of range " + range
-                                + " is down, damaged or being restored. Start both nodes and wait; only if that is impossible, run recover-range first");
+                        "cannot remove node " + address + ": the other replica of range " + range + " " + cause
+                                + ". Start both nodes, run repair and try again; only if that is impossible or fails, run recover-range first");
             }
-        });
+        }
+        int runningCount = Collections.frequency(results.values(), SurvivorCheck.Result.RUNNING);
+        if (runningCount > 0) {
+            throw new AdminException(
+                    AdminException.HTTP_TOO_EARLY, "checking the remaining replica of " + runningCount + " ranges");
+        }
     }
 
-    private static boolean hasIntactReplica(NodeStatus status, int range) {
-        return status.replicas().stream().anyMatch(replica -> replica.range() == range && !replica.isRestoring())
-                && status.quorums().stream()
-                        .noneMatch(quorum -> quorum.groupId() == range && quorum.waitCause() == WaitCause.DAMAGED_ROWS);
+    private static @Nullable String describeFailure(SurvivorCheck.@Nullable Result result) {
+        return switch (result) {
+            case RUNNING, INTACT -> null;
+            case DAMAGED -> "is damaged or being restored";
+            case UNVERIFIED_DISK -> "has restarted, and only this node can show that its disk is not an old copy";
+            case UNVERIFIED_WRITE -> "may have missed a write that only this node can confirm";
+            case null -> "does not answer";
+        };
     }
 
     private Map<Long, NodeStatus> collectStatuses() {

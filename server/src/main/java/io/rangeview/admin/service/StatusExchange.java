@@ -5,6 +5,7 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -24,25 +27,34 @@ import java.util.function.Supplier;
  *
  * <p>A node that only a responder reaches is asked through that one, so that a broken link does not look like a dead node.
  *
- * <p>A message starts with {@code [origin id:8][destination id:8]}. A request continues with {@code [0][request id:8]}, and a response
- * with {@code [1][request id:8][reachable peer ids][length][JSON]}.
+ * <p>A message starts with {@code [origin id:8][destination id:8]}. A request continues with {@code [0][request id:8][ranges to check]}, and a response
+ * with {@code [1][request id:8][reachable peer ids][ranges and check results][length][JSON]}.
  */
 public final class StatusExchange {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private record Round(
-            Set<Long> awaitedNodeIds, Map<Long, byte[]> responses, CompletableFuture<Map<Long, NodeStatus>> result) {}
+            Map<Integer, Long> survivorIdsByRange,
+            Set<Long> awaitedNodeIds,
+            Map<Long, byte[]> responses,
+            Map<Integer, SurvivorCheck.Result> checkResults,
+            Consumer<Round> callback) {}
 
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
+    private final Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller;
     private final Map<Long, Round> roundsByRequestId = new HashMap<>();
 
     public StatusExchange(
-            ShardRuntime runtime, Transport transport, Supplier<CompletableFuture<NodeStatus>> localStatusSupplier) {
+            ShardRuntime runtime,
+            Transport transport,
+            Supplier<CompletableFuture<NodeStatus>> localStatusSupplier,
+            Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller) {
         this.runtime = runtime;
         this.transport = transport;
         this.localStatusSupplier = localStatusSupplier;
+        this.survivorCheckPoller = survivorCheckPoller;
     }
 
     /** Starts to answer requests. Thread-safe. */
@@ -53,25 +65,46 @@ public final class StatusExchange {
     /** Returns the status of each node that answers in time, this one included, by node id. Thread-safe. */
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
         CompletableFuture<Map<Long, NodeStatus>> result = new CompletableFuture<>();
-        runtime.loop().execute(() -> startRound(result));
+        // An invalid response fails the result, not the node.
+        runtime.loop()
+                .execute(() -> startRound(
+                        Map.of(),
+                        round -> result.completeAsync(
+                                () -> decodeResponses(round.responses()),
+                                task -> runtime.foregroundWorkers().run(task, () -> {}))));
         return result;
     }
 
-    private void startRound(CompletableFuture<Map<Long, NodeStatus>> result) {
+    /** Polls the {@link SurvivorCheck} of each range on its node. The result omits the ranges whose node does not answer in time. Thread-safe. */
+    public CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(
+            Map<Integer, Long> survivorIdsByRange) {
+        CompletableFuture<Map<Integer, SurvivorCheck.Result>> result = new CompletableFuture<>();
+        runtime.loop().execute(() -> startRound(survivorIdsByRange, round -> result.complete(round.checkResults())));
+        return result;
+    }
+
+    private void startRound(Map<Integer, Long> survivorIdsByRange, Consumer<Round> callback) {
         long requestId = runtime.random().nextLong();
         List<Long> nodeIds = new ArrayList<>(transport.getReachablePeers());
         nodeIds.add(runtime.nodeId());
-        roundsByRequestId.put(requestId, new Round(new HashSet<>(nodeIds), new TreeMap<>(), result));
-        nodeIds.forEach(nodeId -> sendRequest(nodeId, nodeId, requestId));
+        Round round = new Round(survivorIdsByRange, new HashSet<>(nodeIds), new TreeMap<>(), new TreeMap<>(), callback);
+        roundsByRequestId.put(requestId, round);
+        nodeIds.forEach(nodeId -> sendRequest(nodeId, nodeId, requestId, round));
         runtime.loop().schedule(TIMEOUT_NANOS, () -> finishRound(requestId));
     }
 
-    private void sendRequest(long peerId, long destinationId, long requestId) {
+    private void sendRequest(long peerId, long destinationId, long requestId, Round round) {
+        List<Integer> ranges = round.survivorIdsByRange().entrySet().stream()
+                .filter(survivor -> survivor.getValue() == destinationId)
+                .map(Map.Entry::getKey)
+                .toList();
         sendMessage(
                 peerId,
                 runtime.nodeId(),
                 destinationId,
-                writer -> writer.writeBoolean(false).writeLong(requestId));
+                writer -> writer.writeBoolean(false)
+                        .writeLong(requestId)
+                        .writeList(ranges, (range, output) -> output.writeVarLong(range)));
     }
 
     private void sendMessage(long peerId, long originId, long destinationId, Encodable content) {
@@ -93,32 +126,57 @@ public final class StatusExchange {
         long requestId = reader.readLong();
         if (isResponse) {
             List<Long> reachableIds = reader.readList(ByteReader::readLong);
-            handleResponse(originId, requestId, originId == peerId ? reachableIds : List.of(), reader.readBytes());
+            List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults = reader.readList(
+                    input -> Map.entry(input.readVarInt(), input.readEnum(SurvivorCheck.Result.values())));
+            handleResponse(
+                    originId,
+                    requestId,
+                    originId == peerId ? reachableIds : List.of(),
+                    checkResults,
+                    reader.readBytes());
         } else {
-            localStatusSupplier.get().thenAccept(status -> sendResponse(peerId, originId, requestId, status));
+            survivorCheckPoller
+                    .apply(reader.readList(ByteReader::readVarInt))
+                    .thenAcceptBoth(
+                            localStatusSupplier.get(),
+                            (checkResults, status) -> sendResponse(peerId, originId, requestId, checkResults, status));
         }
     }
 
-    private void sendResponse(long peerId, long recipientId, long requestId, NodeStatus status) {
+    private void sendResponse(
+            long peerId,
+            long recipientId,
+            long requestId,
+            Map<Integer, SurvivorCheck.Result> checkResults,
+            NodeStatus status) {
         runtime.foregroundWorkers().submit(() -> Json.encode(status), json -> {
             List<Long> reachableIds = transport.getReachablePeers();
             sendMessage(peerId, runtime.nodeId(), recipientId, writer -> {
                 writer.writeBoolean(true).writeLong(requestId);
                 writer.writeList(reachableIds, (nodeId, output) -> output.writeLong(nodeId));
+                writer.writeList(
+                        List.copyOf(checkResults.entrySet()),
+                        (result, output) -> output.writeVarLong(result.getKey()).writeEnum(result.getValue()));
                 writer.writeBytes(json);
             });
         });
     }
 
-    private void handleResponse(long senderId, long requestId, List<Long> relayableIds, byte[] json) {
+    private void handleResponse(
+            long senderId,
+            long requestId,
+            List<Long> relayableIds,
+            List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults,
+            byte[] json) {
         Round round = roundsByRequestId.get(requestId);
         if (round == null || !round.awaitedNodeIds().remove(senderId)) {
             return;
         }
         round.responses().put(senderId, json);
+        checkResults.forEach(result -> round.checkResults().put(result.getKey(), result.getValue()));
         for (long nodeId : relayableIds) {
             if (!round.responses().containsKey(nodeId) && round.awaitedNodeIds().add(nodeId)) {
-                sendRequest(senderId, nodeId, requestId);
+                sendRequest(senderId, nodeId, requestId, round);
             }
         }
         if (round.awaitedNodeIds().isEmpty()) {
@@ -129,11 +187,7 @@ public final class StatusExchange {
     private void finishRound(long requestId) {
         Round round = roundsByRequestId.remove(requestId);
         if (round != null) {
-            // An invalid response fails the result, not the node.
-            round.result()
-                    .completeAsync(
-                            () -> decodeResponses(round.responses()),
-                            task -> runtime.foregroundWorkers().run(task, () -> {}));
+            round.callback().accept(round);
         }
     }
 

@@ -35,6 +35,7 @@ import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.storage.ScanCacheUsage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
     final List<MetadataCommand> commands = new CopyOnWriteArrayList<>();
     final Map<Long, NodeStatus> statuses = new ConcurrentSkipListMap<>();
     volatile List<Long> replicas = List.of(1L, 2L, 3L);
+    Map<Integer, SurvivorCheck.Result> checkResultsByRange = Map.of();
     volatile ClusterMetadata metadataOverride;
     volatile List<String> omittedRows = List.of();
     volatile boolean isServing = true;
@@ -222,6 +224,12 @@ final class FakeNode implements AdministeredNode, MetadataService {
         TableLatencies latencies = new TableLatencies(LatencyHistogram.EMPTY, reads.toHistogram());
         int droppedTableId = 99;
         return completedFuture(Map.of(VIEW_ID, latencies, droppedTableId, latencies));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(
+            Map<Integer, Long> survivorIdsByRange) {
+        return CompletableFuture.completedFuture(checkResultsByRange);
     }
 
     @Override

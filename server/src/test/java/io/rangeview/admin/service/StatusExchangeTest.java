@@ -11,6 +11,7 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.runtime.netty.SystemClock;
+import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class StatusExchangeTest {
@@ -70,6 +72,24 @@ class StatusExchangeTest {
         assertThat(result).isCompletedWithValue(statuses);
     }
 
+    @Test
+    void pollsEachSurvivorCheckOnItsOwnNode() {
+        Map<Long, NodeStatus> statuses = new FakeNode().statuses;
+        var peer = new SingleNode(2);
+        node.peers.put(peer.id, peer);
+        peer.peers.put(node.id, node);
+        node.isDamaging = false;
+        peer.isDamaging = false;
+        peer.startExchange(statuses.get(peer.id));
+
+        var results =
+                node.startExchange(statuses.get(NODE_ID)).pollSurvivorChecks(Map.of(0, NODE_ID, 1, peer.id, 2, 3L));
+        node.runTasks();
+
+        assertThat(results)
+                .isCompletedWithValue(Map.of(0, SurvivorCheck.Result.INTACT, 1, SurvivorCheck.Result.DAMAGED));
+    }
+
     /** Runs tasks on the caller's thread, timers last, and delivers messages to itself and its peers. Any other exception escapes. */
     private final class SingleNode implements EventLoop, WorkerPool, Transport {
         private final long id;
@@ -86,7 +106,15 @@ class StatusExchangeTest {
             var clock = new SystemClock();
             var runtime =
                     new ShardRuntime(id, 1, 0, 1, clock, new ClusterClock(clock), this, this, this, random.split());
-            var exchange = new StatusExchange(runtime, this, () -> CompletableFuture.completedFuture(status));
+            var exchange = new StatusExchange(
+                    runtime,
+                    this,
+                    () -> CompletableFuture.completedFuture(status),
+                    ranges -> CompletableFuture.completedFuture(ranges.stream()
+                            .distinct()
+                            .collect(Collectors.toMap(
+                                    range -> range,
+                                    _ -> id == NODE_ID ? SurvivorCheck.Result.INTACT : SurvivorCheck.Result.DAMAGED))));
             exchange.start();
             return exchange;
         }
