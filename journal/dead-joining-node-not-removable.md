@@ -7,7 +7,7 @@
 **Cause.** A join was revocable only while all members were reachable. The ranges that the dead node had copied had two voters, and so no majority for a move.
 
 **Fix.** With two voters, every committed entry is in both logs. So the removal of an unreachable joining member overrides those ranges in the same metadata entry, and loses no write (`JoinRevocation`).
-The admin API refuses it while the other replica is damaged or being restored. [A disk reserve](disk-reserve.md) makes the exit itself less likely.
+The admin API refuses it unless the other replica [passes a check](revoked-join-discards-intact-copy.md). [A disk reserve](disk-reserve.md) makes the exit itself less likely.
 
 **Rejected.** Overriding a range whose third voter is being promoted: the other two can commit without the survivor. That still takes `recover-range`.
 
