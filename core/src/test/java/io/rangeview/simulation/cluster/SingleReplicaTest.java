@@ -424,7 +424,7 @@ final class SingleReplicaTest {
         killSecondNode(cluster);
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         cluster.addMachine();
-        cluster.runFor(Duration.ofSeconds(120));
+        cluster.runFor(Duration.ofMinutes(2));
         assertThat(cluster.getMachine(0).getMetadata().ranges())
                 .allMatch(placement -> placement.replicas().size() == 2);
 
