@@ -10,7 +10,6 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.LargeCells;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ final class OrphanedCellTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[the orphaned cell]")
     void repairDeletesALargeCellUnderAHashedKey() {
         assertRepairDeletesCell(100);
     }
