@@ -18,6 +18,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,6 +169,20 @@ final class PageBoundaryTest {
         readFirstPage(1, false, SnapshotRetention.PAGE_END);
         readSecondPage(SnapshotRetention.PAGE_START);
         coordinator.callNode(node -> node.getDatabase().releaseSnapshots(firstPage.snapshotIds()));
+
+        writeRow(0, 0, 100);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5);
+    }
+
+    /** A simulated snapshot pins obsolete memory at the next sweep, as a real one does after a flush. */
+    @Test
+    @ExpectedFailure(message = "start again from the first page")
+    void repeatedRequestForAPageSucceedsAfterAFlushAndACrossing() {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        readSecondPage(SnapshotRetention.PAGE_START);
+        coordinator.callNode(node -> node.getDatabase().releaseSnapshots(firstPage.snapshotIds()));
+        cluster.runFor(Duration.ofSeconds(1));
 
         writeRow(0, 0, 100);
 
