@@ -11,10 +11,20 @@ import java.util.OptionalInt;
  * @param schemaVersion the range must have this version or a later one
  * @param payload a {@link LoggedBatch} for {@link WriteKind#BATCH_LOG}, rows of a backup for {@link WriteKind#RESTORE},
  *     a {@link BatchRank} for {@link WriteKind#BATCH_ABORT}, otherwise a {@link PartitionWrite}
+ * @param mayTestExpiry whether its effect may depend on which values have expired at its proposal, through a condition or a list index
  */
-public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload) implements Encodable {
+public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload, boolean mayTestExpiry)
+        implements Encodable {
+    public EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload) {
+        this(kind, schemaVersion, payload, false);
+    }
+
     public static EncodedWrite create(WriteKind kind, PartitionWrite write) {
-        return new EncodedWrite(kind, write.schemaVersion(), write.toBytes());
+        boolean mayTestExpiry = kind == WriteKind.CONDITIONAL;
+        for (RowOperation operation : write.operations()) {
+            mayTestExpiry |= mayNameListIndex(operation);
+        }
+        return new EncodedWrite(kind, write.schemaVersion(), write.toBytes(), mayTestExpiry);
     }
 
     /** Returns the table of a {@link PartitionWrite}; empty for any other payload. */
@@ -24,10 +34,22 @@ public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload) i
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeEnum(kind).writeVarLong(schemaVersion).writeBytes(payload);
+        writer.writeEnum(kind).writeVarLong(schemaVersion).writeBytes(payload).writeBoolean(mayTestExpiry);
     }
 
     public static EncodedWrite readFrom(ByteReader reader) {
-        return new EncodedWrite(WriteKind.readFrom(reader), reader.readVarLong(), reader.readBytes());
+        return new EncodedWrite(
+                WriteKind.readFrom(reader), reader.readVarLong(), reader.readBytes(), reader.readBoolean());
+    }
+
+    /** Without the schema, a field index or a map key of four bytes looks the same. */
+    private static boolean mayNameListIndex(RowOperation operation) {
+        if (operation instanceof RowOperation.Timestamped timestamped) {
+            return mayNameListIndex(timestamped.operation());
+        }
+        return operation instanceof RowOperation.Upsert upsert
+                && !upsert.elementUpdates().isEmpty()
+                && upsert.elementUpdates().stream()
+                        .anyMatch(update -> update.key() != null && update.key().length == Integer.BYTES);
     }
 }

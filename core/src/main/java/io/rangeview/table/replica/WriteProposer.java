@@ -118,7 +118,7 @@ public final class WriteProposer {
                             index,
                             callback));
             addPendingBytes(write.payload().length);
-            if (write.kind() == WriteKind.CONDITIONAL) {
+            if (write.mayTestExpiry()) {
                 replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
             }
             replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());

@@ -5,24 +5,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.request.Condition;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeaseRenewalTest {
     private static final List<byte[]> KEY = List.of(Values.encodeInt(1));
     private static final Table VIEW = Shipments.createDriverView(Shipments.TABLE.id() + 1);
+    private static final CollectionType OWNERS_TYPE = CollectionType.ofList(ScalarType.INT);
+    private static final Table LEASES = new Table(
+            VIEW.id() + 1,
+            VIEW.keyspace(),
+            "leases",
+            List.of(new Column(0, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false)),
+            List.of(),
+            List.of(new Column(1, "owners", OWNERS_TYPE, ColumnKind.REGULAR, false)),
+            Map.of(),
+            null);
 
-    private final ScriptedCluster cluster = new ScriptedCluster(3, Duration.ofDays(1), List.of(Shipments.TABLE, VIEW));
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(3, Duration.ofDays(1), List.of(Shipments.TABLE, VIEW, LEASES));
 
     @ParameterizedTest(name = "readsView = {0}")
     @ValueSource(booleans = {false, true})
@@ -30,9 +48,7 @@ final class LeaseRenewalTest {
         advanceToMillisOfSecond(100);
         cluster.write(Shipments.TABLE, KEY, createAssignment(1));
         advanceToMillisOfSecond(900);
-        cluster.getCluster()
-                .getMachines()
-                .forEach(machine -> machine.getDisk().setLatencyNanos(TimeUnit.MILLISECONDS.toNanos(300)));
+        delayDisks();
         PartitionWrite renewal = new PartitionWrite(
                         Shipments.TABLE.id(), 1, KEY, createAssignment(600), WriteTimestamp.NONE, true)
                 .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of()));
@@ -45,6 +61,38 @@ final class LeaseRenewalTest {
 
         assertThat(cluster.callNode(0, _ -> result).isApplied()).isTrue();
         assertThat(rowCount).isOne();
+    }
+
+    @Test
+    void readAfterTheExpirySeesAnUncommittedIndexWrite() {
+        advanceToMillisOfSecond(100);
+        cluster.write(
+                LEASES,
+                KEY,
+                createListEdit(new ElementUpdate(1, ElementUpdate.Kind.ADD, null, OWNERS_TYPE.encodeElements(KEY)), 1));
+        advanceToMillisOfSecond(900);
+        delayDisks();
+        var update = new ElementUpdate(1, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeInt(7));
+        var renewal = new PartitionWrite(LEASES.id(), 1, KEY, createListEdit(update, 600), WriteTimestamp.NONE, true);
+        CompletableFuture<?> result = cluster.callNode(
+                0, node -> CompletableFuture.completedFuture(node.getDatabase().write(renewal)));
+        advanceToMillisOfSecond(20);
+        assertThat(result).isNotDone();
+
+        int rowCount = cluster.countRows(1, LEASES);
+
+        cluster.callNode(0, _ -> result);
+        assertThat(rowCount).isOne();
+    }
+
+    private static List<RowOperation> createListEdit(ElementUpdate update, int ttlSeconds) {
+        return List.of(new RowOperation.Upsert(List.of(), false, List.of(), List.of(update), ttlSeconds));
+    }
+
+    private void delayDisks() {
+        cluster.getCluster()
+                .getMachines()
+                .forEach(machine -> machine.getDisk().setLatencyNanos(TimeUnit.MILLISECONDS.toNanos(300)));
     }
 
     private void advanceToMillisOfSecond(int millis) {
