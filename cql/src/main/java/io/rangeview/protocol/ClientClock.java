@@ -40,6 +40,7 @@ final class ClientClock {
     private boolean isOffsetConfirmed;
     private long lastTimestampMicros;
     private long lastArrivalMicros;
+    private long firstArrivalMicros = Long.MAX_VALUE;
 
     private static final class Window {
         long minOffsetMicros = Long.MAX_VALUE;
@@ -59,6 +60,7 @@ final class ClientClock {
         isOffsetConfirmed = isOffsetConfirmed || isArrivingInRealTime(timestampMicros, monotonicMicros);
         lastTimestampMicros = timestampMicros;
         lastArrivalMicros = monotonicMicros;
+        firstArrivalMicros = Math.min(firstArrivalMicros, monotonicMicros);
         if (monotonicMicros >= nextSampleMicros) {
             countSample(monotonicMicros);
         }
@@ -66,14 +68,18 @@ final class ClientClock {
         currentWindow.hasPipelined |= unansweredCount++ > 0;
     }
 
-    /** Notes that no pause of this node has delayed the request that was just added. */
+    /** Notes that the request that was just added belongs to no backlog. */
     void confirmOffset() {
         isOffsetConfirmed = true;
     }
 
-    /** Returns false while all requests may be the backlog of a pause, whose delay {@link #estimateDelayMicros} would omit. */
+    /** Returns false while all requests may be a backlog, whose delay {@link #estimateDelayMicros} would omit. */
     boolean isOffsetConfirmed() {
         return isOffsetConfirmed;
+    }
+
+    long getFirstArrivalMicros() {
+        return firstArrivalMicros;
     }
 
     void addAnswer(long timestampMicros) {

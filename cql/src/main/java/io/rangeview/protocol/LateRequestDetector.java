@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the requests that their drivers may have retried on another node long ago. An old timestamp alone may come from a slow clock, so
- * the request's connection or a pause of this node must confirm the delay. Thread-safe, if only one thread records ticks.
+ * the request's connection or a pause of this node must confirm the delay, except for a connection's first requests.
+ * Thread-safe, if only one thread records ticks.
  */
 final class LateRequestDetector {
     /** A range remembers a retry for twice as long. */
@@ -23,6 +24,7 @@ final class LateRequestDetector {
     /** About the time for which Linux retransmits a TCP segment. An older timestamp counts as deliberate. */
     private static final long MAX_NETWORK_DELAY_MICROS = TimeUnit.MINUTES.toMicros(15);
 
+    private static final long FIRST_BURST_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
     private static final int MAX_SCHEMA_COUNT = 1024;
 
     /** By the first tick that had each schema. */
@@ -58,13 +60,25 @@ final class LateRequestDetector {
      * Estimates the delay of the request that was just added to {@code clientClock}.
      *
      * @param ageMicros this node's time minus {@code timestampMicros}
+     * @param connectionAgeMicros the time since the connection was opened
      */
-    Arrival recordArrival(ClientClock clientClock, long timestampMicros, long monotonicMicros, long ageMicros) {
+    Arrival recordArrival(
+            ClientClock clientClock,
+            long timestampMicros,
+            long monotonicMicros,
+            long ageMicros,
+            long connectionAgeMicros) {
         long pauseDelayMicros = Math.min(ageMicros, getPauseDelayMicros(monotonicMicros));
-        if (pauseDelayMicros <= ClusterClock.TOLERANCE_MICROS) {
+        // The first requests of a connection hide their common delay, which cannot exceed its age.
+        boolean mayHideDelay = !clientClock.isOffsetConfirmed()
+                && monotonicMicros - clientClock.getFirstArrivalMicros() < FIRST_BURST_MICROS
+                && ageMicros > ClusterClock.TOLERANCE_MICROS
+                && ageMicros <= connectionAgeMicros;
+        if (pauseDelayMicros <= ClusterClock.TOLERANCE_MICROS && !mayHideDelay) {
             clientClock.confirmOffset();
         }
-        long connectionDelayMicros = clientClock.estimateDelayMicros(timestampMicros, monotonicMicros);
+        long connectionDelayMicros =
+                mayHideDelay ? ageMicros : clientClock.estimateDelayMicros(timestampMicros, monotonicMicros);
         if (clientClock.isOffsetConfirmed()) {
             pauseDelayMicros = Math.min(pauseDelayMicros, connectionDelayMicros);
         }

@@ -23,6 +23,7 @@ final class RequestTracker {
     private final LateRequestDetector lateRequests;
     private final ClientClock clientClock = new ClientClock();
     private final long connectionMicros;
+    private final long openMonotonicMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     private boolean doesDriverResend;
 
     RequestTracker(Database database, LateRequestDetector lateRequests) {
@@ -54,8 +55,12 @@ final class RequestTracker {
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
         long nowMicros = clusterMicros.orElseGet(() -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        LateRequestDetector.Arrival arrival =
-                lateRequests.recordArrival(clientClock, timestampMicros, monotonicMicros, nowMicros - timestampMicros);
+        LateRequestDetector.Arrival arrival = lateRequests.recordArrival(
+                clientClock,
+                timestampMicros,
+                monotonicMicros,
+                nowMicros - timestampMicros,
+                monotonicMicros - openMonotonicMicros);
         Supplier<IssueSchema> issueSchema =
                 () -> lateRequests.findIssueSchema(arrival, TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
         return client.withOrigin(new RequestOrigin(

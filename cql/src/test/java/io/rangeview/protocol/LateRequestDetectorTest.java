@@ -68,6 +68,17 @@ class LateRequestDetectorTest {
     }
 
     @Test
+    void firstRequestsAreLateUnlessTheirTimestampsPrecedeTheConnection() {
+        recordTicks(0, 31);
+
+        assertThat(sendRequest(connection, 30, 20).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 30, 19).version()).isEqualTo(11);
+        assertThat(sendRequest(connection, 31, 19)).isEqualTo(NOT_LATE);
+        assertThat(detector.findIssueSchema(recordFirstArrival(20, 19), 30 * SECOND))
+                .isEqualTo(NOT_LATE);
+    }
+
+    @Test
     void requestBecomesLateAfterItsArrival() {
         recordTicks(0, 10);
         LateRequestDetector.Arrival arrival = recordArrival(connection, 10, 0);
@@ -103,6 +114,14 @@ class LateRequestDetectorTest {
         }
     }
 
+    private LateRequestDetector.Arrival recordFirstArrival(int ageSeconds, int connectionAgeSeconds) {
+        ClientClock clock = new ClientClock();
+        long timestampMicros = (30 - ageSeconds) * SECOND;
+        clock.addRequest(timestampMicros, 30 * SECOND);
+        return detector.recordArrival(
+                clock, timestampMicros, 30 * SECOND, ageSeconds * SECOND, connectionAgeSeconds * SECOND);
+    }
+
     /** Uses a new connection. */
     private IssueSchema findSchema(int nowSeconds, int ageSeconds, int connectionDelaySeconds) {
         ClientClock clock = new ClientClock();
@@ -114,9 +133,11 @@ class LateRequestDetectorTest {
         return detector.findIssueSchema(recordArrival(clock, nowSeconds, ageSeconds), nowSeconds * SECOND);
     }
 
+    /** The connection was opened at second 0. */
     private LateRequestDetector.Arrival recordArrival(ClientClock clock, int nowSeconds, int ageSeconds) {
         long timestampMicros = (nowSeconds - ageSeconds) * SECOND;
         clock.addRequest(timestampMicros, nowSeconds * SECOND);
-        return detector.recordArrival(clock, timestampMicros, nowSeconds * SECOND, ageSeconds * SECOND);
+        return detector.recordArrival(
+                clock, timestampMicros, nowSeconds * SECOND, ageSeconds * SECOND, nowSeconds * SECOND);
     }
 }
