@@ -14,7 +14,6 @@ import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -49,6 +48,7 @@ public final class ShardCoordinator {
     private final CoordinatorEnvironment environment;
     private final ShardRuntime runtime;
     private final LeaderDirectory leaders;
+    private final RelaySelector relays;
     private final ReplicaSelector selector;
     private final ReplacedValues replacedValues;
     private final RequestChannel channel;
@@ -73,6 +73,7 @@ public final class ShardCoordinator {
             Duration requestTimeout) {
         this.environment = environment;
         this.runtime = environment.runtime();
+        this.relays = new RelaySelector(environment.runtime(), environment.transport());
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
         this.selector = new ReplicaSelector(environment);
         this.replacedValues = new ReplacedValues(runtime);
@@ -212,12 +213,10 @@ public final class ShardCoordinator {
                 ? leaders.findLeader(call.getRange(), call.getAttemptCount())
                 : ShardRuntime.NO_NODE;
         if (leaderId == ShardRuntime.NO_NODE && unreachableLeaderId != ShardRuntime.NO_NODE) {
-            List<Long> relayIds = environment.metadata().get().ranges().get(call.getRange()).replicas().stream()
-                    .filter(nodeId -> nodeId != runtime.nodeId()
-                            && environment.transport().isReachable(nodeId))
-                    .toList();
-            if (!relayIds.isEmpty()) {
-                startAttempt(call, relayIds.get(call.getAttemptCount() % relayIds.size()), unreachableLeaderId);
+            long relayId = relays.selectRelay(
+                    unreachableLeaderId, environment.metadata().get().getReplicas(call.getRange()));
+            if (relayId != ShardRuntime.NO_NODE) {
+                startAttempt(call, relayId, unreachableLeaderId);
                 return;
             }
         }
@@ -290,6 +289,9 @@ public final class ShardCoordinator {
     }
 
     private void handleRetry(Call call, Reply.Retry retry) {
+        if (retry.cause().getKind() != RequestException.Kind.OVERLOADED) {
+            relays.recordFailure(call);
+        }
         call.recordRefusal(retry.cause());
         call.leaveWindow();
         boolean isWrite = call.getOperation().isWrite();
@@ -338,6 +340,7 @@ public final class ShardCoordinator {
     }
 
     private void repeatAttempt(Call call) {
+        relays.recordFailure(call);
         call.abandonAttempt();
         startAttempt(call);
     }

@@ -1,11 +1,15 @@
 package io.rangeview.simulation.cluster;
 
+import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +35,31 @@ final class BrokenLinkTest {
                         .size())
                 .as("failed reads")
                 .isZero();
+    }
+
+    @Test
+    void writesToOneLeaderShareARelayUntilItFails() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 5, 32);
+        Machine coordinator = cluster.getMachine(0);
+        Machine leader = cluster.getMachine(1);
+        var network = cluster.getCluster().getNetwork();
+        network.partition(List.of(coordinator.getAddress()), List.of(leader.getAddress()));
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.writeRows(coordinator, ROW_COUNT, 0, 10);
+        Set<Long> relayIds = new TreeSet<>();
+        network.setFilter((senderId, receiverId, channel, _) -> {
+            if (channel == Channel.REQUEST && receiverId == getNodeId(leader)) {
+                relayIds.add(senderId);
+            }
+            return false;
+        });
+
+        cluster.writeRows(coordinator, ROW_COUNT, 1, 10);
+
+        assertThat(relayIds).hasSize(1);
+        network.setFilter((senderId, receiverId, channel, _) ->
+                channel == Channel.REQUEST && receiverId == getNodeId(leader) && relayIds.contains(senderId));
+        cluster.writeRows(coordinator, ROW_COUNT, 2, 10);
     }
 
     @ParameterizedTest
