@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class MoveHistory {
 
     private static final long MAX_BYTES = 4 << 20;
+    private static final long MAX_RETURN_BYTES = 512 << 10;
     private static final int MAX_MOVES_PER_PARTITION = 256;
     private static final int MOVE_OVERHEAD_BYTES = 80;
     private static final int PARTITION_OVERHEAD_BYTES = 128;
@@ -34,12 +35,18 @@ public final class MoveHistory {
 
     private final Map<Integer, Long2LongHashMap> startMicrosByViewAndRange = new HashMap<>();
 
-    /** By a hash of the partition, the latest times of a departure, of an arrival, and of the departure of a row that has returned. */
+    /** By a hash of the partition, the latest times of a departure, of an arrival, and of the departure of a row that has returned from an unknown key. */
     private final Long2LongHashMap departureMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final Long2LongHashMap arrivalMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
     private final Long2LongHashMap returnedDepartureMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** Oldest first. */
+    private final ArrayDeque<RowReturn> rowReturns = new ArrayDeque<>();
+
     private @Nullable DepartedRows departedRows;
+    private volatile long latestStartMicros = Long.MIN_VALUE;
+    private long returnByteCount;
     private long byteCount;
     private long maxClockOffsetMicros = Long.MIN_VALUE;
 
@@ -87,11 +94,20 @@ public final class MoveHistory {
         }
     }
 
+    /** The return of a row to its partition after a {@link #recordDeparture}. */
+    private record RowReturn(PartitionId partition, long departureMicros, Move move) {}
+
     /** Starts the history of a view range whose gate opens. Its rows may have changed in any way before. */
     synchronized void startRange(int viewId, int viewRange, long nowMicros) {
         startMicrosByViewAndRange
                 .computeIfAbsent(viewId, _ -> new Long2LongHashMap(Long.MAX_VALUE))
                 .put(viewRange, nowMicros);
+        latestStartMicros = Math.max(latestStartMicros, nowMicros);
+    }
+
+    /** Returns the latest time at which the history of any view range has started. */
+    public long getLatestStartMicros() {
+        return latestStartMicros;
     }
 
     synchronized void removeView(int viewId) {
@@ -148,7 +164,11 @@ public final class MoveHistory {
         if (departedRows != null) {
             long departureMicros = Math.min(
                     departureMicrosBySlot.get(partition.getSlot()),
-                    departedRows.findDepartureMicros(partition.hashRow(baseKeyHash), key));
+                    departedRows.visitDepartures(
+                            partition.hashRow(baseKeyHash),
+                            key,
+                            (oldKey, timeMicros) -> recordReturn(
+                                    new RowReturn(partition, timeMicros, Move.create(oldKey, key, nowMicros)))));
             advanceTime(returnedDepartureMicrosBySlot, partition, departureMicros);
         }
     }
@@ -177,15 +197,34 @@ public final class MoveHistory {
 
     /**
      * Returns whether a row may have left the partition of {@code key} since {@code originClusterMicros}, and have returned since
-     * {@code sinceClusterMicros} without a recorded move. The result is valid only if {@link #mayHaveCrossed} has returned false for the latter.
+     * {@code sinceClusterMicros} on the other side of {@code key} without a recorded move. The result is valid only if {@link #mayHaveCrossed} has returned false for the latter.
      */
     synchronized boolean mayHaveReturned(int viewRange, byte[] key, long sinceClusterMicros, long originClusterMicros) {
         PartitionId partition = PartitionId.fromKey(key);
         Long2LongHashMap startMicrosByRange = startMicrosByViewAndRange.get(partition.viewId());
         long startMicros = startMicrosByRange == null ? Long.MAX_VALUE : startMicrosByRange.get(viewRange);
         long departureMicros = Math.max(startMicros, returnedDepartureMicrosBySlot.get(partition.getSlot()));
-        return arrivalMicrosBySlot.get(partition.getSlot()) >= sinceClusterMicros - maxClockOffsetMicros
-                && departureMicros >= originClusterMicros - maxClockOffsetMicros;
+        long sinceMicros = sinceClusterMicros - maxClockOffsetMicros;
+        long originMicros = originClusterMicros - maxClockOffsetMicros;
+        if (arrivalMicrosBySlot.get(partition.getSlot()) < sinceMicros) {
+            return false;
+        }
+        return departureMicros >= originMicros
+                || rowReturns.stream()
+                        .anyMatch(rowReturn -> rowReturn.departureMicros() >= originMicros
+                                && rowReturn.partition().equals(partition)
+                                && rowReturn.move().timeMicros() >= sinceMicros
+                                && rowReturn.move().crossesBoundary(key));
+    }
+
+    private void recordReturn(RowReturn rowReturn) {
+        rowReturns.addLast(rowReturn);
+        returnByteCount += rowReturn.move().countBytes();
+        while (returnByteCount > MAX_RETURN_BYTES) {
+            RowReturn oldest = rowReturns.removeFirst();
+            returnByteCount -= oldest.move().countBytes();
+            advanceTime(returnedDepartureMicrosBySlot, oldest.partition(), oldest.departureMicros());
+        }
     }
 
     private boolean mayHaveMatchingMove(

@@ -21,7 +21,7 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
             if (delete != null) {
                 history.recordMove(delete.key(), row.key(), nowMicros);
             }
-            if (delete == null || delete.timeMicros() <= feed.getLastCatchUpMicros()) {
+            if (delete == null || mayBeOutdated(feed, delete)) {
                 history.recordArrival(row.key(), row.baseKeyHash(), feed.getLastCatchUpMicros(), nowMicros);
             }
         }
@@ -36,6 +36,11 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
                 history.recordUnknownMove(row.key(), nowMicros);
             }
         }
+    }
+
+    /** In a catch-up or any copy since {@code delete}, the row can have returned and left again without a live frame. */
+    private boolean mayBeOutdated(IncomingFeed feed, RecentDeletes.Delete delete) {
+        return delete.timeMicros() <= Math.max(feed.getLastCatchUpMicros(), history.getLatestStartMicros());
     }
 
     private long getNowMicros() {

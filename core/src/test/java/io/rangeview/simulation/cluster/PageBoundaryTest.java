@@ -147,6 +147,39 @@ final class PageBoundaryTest {
         assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(4, 5);
     }
 
+    /** A delete from before the copy does not tell the row's last key. */
+    @Test
+    void returningRowIsNotRepeatedAfterARebuild() {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        long originMicros = firstPage.snapshotIds().getFirst().originMicros();
+        writeRow(5, 1, 50);
+        cluster.runJob(JobKind.REBUILD, view.id());
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(5));
+        ReadResult otherPage = readRows(request.withSnapshots(SnapshotRetention.ALWAYS, List.of()));
+        writeRow(5, 0, 100);
+
+        // During the copy, another replica can have served the row at any key.
+        firstPage = firstPage.withSnapshotIds(
+                List.of(otherPage.snapshotIds().getFirst().withOriginMicros(originMicros)));
+        assertExpired(SnapshotRetention.PAGE_START);
+    }
+
+    @ParameterizedTest(name = "row {0} returns at version {1}")
+    @CsvSource({"5, 100, false", "0, 5, false", "0, 100, true"})
+    void returnAfterThousandsOfDeparturesIsComparedWithTheBoundary(int id, int version, boolean isCrossing) {
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        writeRow(id, 1, 0);
+        for (int driver = 2; driver < 4; driver++) {
+            writeStops(100, driver, 3000);
+        }
+        writeRow(id, 0, version);
+        writeRow(4, 1, 40);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START))
+                .isEqualTo(isCrossing ? List.of(3, 4, 5) : List.of(3, 5));
+    }
+
     @Test
     void lateArrivalsThatRepeatNoRowAreNoCrossing() {
         readFirstPage(1, false, SnapshotRetention.PAGE_END);

@@ -82,6 +82,34 @@ final class MoveHistoryTest implements Clock {
     }
 
     @Test
+    void comparesTheKeysOfAReturnAfterTheKeyRingHasWrapped() {
+        for (int index = 0; index < 1_100_000; index++) {
+            history.recordDeparture(createKey(1, 10), 2 + index, 150);
+        }
+        history.recordDeparture(createKey(0, 25), 1, 200);
+        recordDepartures(1, 100_000);
+
+        history.recordArrival(createKey(0, 30), 1, Long.MIN_VALUE, 500);
+
+        assertThat(history.mayHaveReturned(0, createKey(0, 25), 500, 200)).isFalse();
+        assertThat(history.mayHaveReturned(0, createKey(0, 26), 500, 200)).isTrue();
+        assertThat(history.mayHaveReturned(0, createKey(0, 31), 500, 200)).isFalse();
+    }
+
+    @Test
+    void reportsAReturnThatLaterReturnsHaveDisplaced() {
+        history.recordDeparture(createKey(0, 10), 1, 200);
+        history.recordArrival(createKey(0, 30), 1, Long.MIN_VALUE, 500);
+        recordDepartures(1, 10_000);
+
+        for (int index = 0; index < 10_000; index++) {
+            history.recordArrival(createKey(1, 30), 2 + index, Long.MIN_VALUE, 600);
+        }
+
+        assertThat(history.mayHaveReturned(0, createKey(0, 20), 500, 200)).isTrue();
+    }
+
+    @Test
     void reportsNoReturnAmongManyDeparturesAndArrivalsOfDistinctRows() {
         recordDepartures(0, 100_000);
 
