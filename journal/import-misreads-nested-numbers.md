@@ -12,6 +12,9 @@ The search for a decimal comma covered only scalar columns, and map keys were al
 `NumberFinder` also reports nested strings. A map key that has a comma, or is an integer, follows the notation of the file. A
 point in a fractional key stays a decimal point, because an export writes it so.
 
+The first version chose the notation for each key alone, so `"1.250"` and `"1,25"` merged. One comma now decides for the
+whole map. It also missed the single quotes of CQL literals.
+
 ## Test
 
 `RowSourceTest.rejectsAnAmbiguousPointInACollectionOnlyBesideADecimalComma` and

@@ -20,6 +20,8 @@ final class CachedStatement {
     private final @Nullable UUID textHash;
 
     private volatile @Nullable VersionedPlan latestPlan;
+    private volatile int columnCount;
+    private volatile Runnable resizeListener = () -> {};
 
     CachedStatement(ParsedStatement parsedStatement, @Nullable UUID textHash) {
         this.parsedStatement = parsedStatement;
@@ -53,6 +55,16 @@ final class CachedStatement {
         return new PreparedStatement(id, plan.getVariables(), plan.getPartitionKeyIndexes(), plan.getResultColumns());
     }
 
+    /** Returns {@link Plan#countColumns} of the latest plan, or 0 before the first. */
+    int getColumnCount() {
+        return columnCount;
+    }
+
+    /** Runs {@code listener} after each change of {@link #getColumnCount}. */
+    void setResizeListener(Runnable listener) {
+        resizeListener = listener;
+    }
+
     void discardPlanBefore(long schemaVersion) {
         VersionedPlan versionedPlan = latestPlan;
         if (versionedPlan != null && versionedPlan.schemaVersion() < schemaVersion) {
@@ -67,6 +79,10 @@ final class CachedStatement {
             PreparedIds ids = textHash == null ? null : new PreparedIds(textHash, plan, schema);
             versionedPlan = new VersionedPlan(schema.version(), plan, ids);
             latestPlan = versionedPlan;
+            if (columnCount != plan.countColumns()) {
+                columnCount = plan.countColumns();
+                resizeListener.run();
+            }
         }
         return versionedPlan;
     }

@@ -170,7 +170,7 @@ public final class QueryProcessor {
         CachedStatement statement = new CachedStatement(parsedStatement, textHash);
         PreparedStatement description =
                 statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
-        cache.addPrepared(textHash, text, statement, description.resultColumns().size());
+        cache.addPrepared(textHash, statement);
         cache.discardOutdatedPlans(metadata.schema());
         cache.addPreparation(client.writerId(), statement.findFieldsId(metadata.schema(), planner));
         return CompletableFuture.completedFuture(description);

@@ -26,9 +26,6 @@ final class StatementCache {
     private static final int BYTES_PER_TOKEN = 128;
     private static final int BYTES_PER_RESULT_COLUMN = 96;
 
-    /** Stands in for the plan's result columns where an entry is weighed before it is planned. */
-    private static final int TYPICAL_RESULT_COLUMN_COUNT = 32;
-
     private static final int MAX_PREPARATION_COUNT = 20_000;
 
     private record Preparation(long writerId, ByteBuffer fieldsId) {}
@@ -68,14 +65,14 @@ final class StatementCache {
         ParsedStatement parsedStatement = StatementParser.parseStatement(text, clientKeyspace);
         CachedStatement statement = new CachedStatement(parsedStatement, null);
         if (!parsedStatement.hasPassword()) {
-            unpreparedStatements.put(key, createEntry(text, statement, TYPICAL_RESULT_COLUMN_COUNT));
+            addEntry(unpreparedStatements, key, statement);
         }
         return statement;
     }
 
     /** Stores a statement without a password. */
-    void addPrepared(UUID textHash, String text, CachedStatement statement, int resultColumnCount) {
-        preparedStatements.put(textHash, createEntry(text, statement, resultColumnCount));
+    void addPrepared(UUID textHash, CachedStatement statement) {
+        addEntry(preparedStatements, textHash, statement);
     }
 
     @Nullable
@@ -106,11 +103,19 @@ final class StatementCache {
         return plan;
     }
 
-    private static Entry createEntry(String text, CachedStatement statement, int resultColumnCount) {
+    private static <K> void addEntry(Cache<K, Entry> cache, K key, CachedStatement statement) {
+        statement.setResizeListener(
+                () -> cache.asMap().computeIfPresent(key, (_, entry) -> createEntry(entry.statement())));
+        cache.put(key, createEntry(statement));
+    }
+
+    /** The weight is capped, because a prepared statement that the cache evicts at once could never run. */
+    private static Entry createEntry(CachedStatement statement) {
         int byteCount = ENTRY_BYTES
-                + BYTES_PER_CHARACTER * text.length()
+                + BYTES_PER_CHARACTER * statement.getParsedStatement().text().length()
                 + BYTES_PER_TOKEN * statement.getParsedStatement().tokenCount()
-                + BYTES_PER_RESULT_COLUMN * resultColumnCount;
+                + Math.clamp(
+                        (long) BYTES_PER_RESULT_COLUMN * statement.getColumnCount(), 0, (int) MAX_PREPARED_BYTES / 4);
         return new Entry(statement, byteCount);
     }
 

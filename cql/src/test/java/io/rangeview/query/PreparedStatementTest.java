@@ -15,8 +15,11 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.request.RequestException;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Preparing, and following schema changes. */
 class PreparedStatementTest {
@@ -25,6 +28,23 @@ class PreparedStatementTest {
     private static final String INSERT = "INSERT INTO copies (city, branch, copy) VALUES ('a', 1, ?)";
 
     private final QueryFixture fixture = new QueryFixture(CREATE_TABLE);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JSON ?", "(id) VALUES (?) IF NOT EXISTS"})
+    void countsTheColumnsOfAWideTableTowardTheCacheLimit(String clause) {
+        String columns = IntStream.range(0, 1000)
+                .mapToObj(index -> ", c" + index + " int")
+                .collect(Collectors.joining());
+        fixture.executeQuery("CREATE TABLE wide (id int PRIMARY KEY" + columns + ")");
+
+        List<PreparedStatement> statements = IntStream.range(1, 600)
+                .mapToObj(ttl -> fixture.prepareStatement("INSERT INTO wide " + clause + " USING TTL " + ttl))
+                .toList();
+
+        assertThat(statements)
+                .anySatisfy(statement ->
+                        assertRefused(() -> fixture.executePrepared(statement), Kind.UNPREPARED, "not prepared"));
+    }
 
     @Test
     void releasesADroppedTable() {

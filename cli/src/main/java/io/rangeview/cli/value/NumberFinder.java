@@ -9,8 +9,9 @@ import java.util.regex.Pattern;
 
 /** Collects the numbers of a row that depend on the decimal separator, also inside collections. Not thread-safe. */
 public final class NumberFinder {
-    /** The start of a JSON string that may be a number with a point or a comma. */
-    private static final Pattern QUOTED_NUMBER_PREFIX = Pattern.compile("\"(?:[^\".,:]{1,64}+[.,][\\d\"]|[.,]\\d++\")");
+    /** The start of a JSON or CQL string that may be a number with a point or a comma. */
+    private static final Pattern QUOTED_NUMBER_PREFIX =
+            Pattern.compile("[\"'](?:[^\".,:]{1,64}+[.,][\\d\"']|[.,]\\d++[\"'])");
 
     private final List<String> numbers = new ArrayList<>();
     private final ValueParser valueParser;

@@ -22,7 +22,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +101,8 @@ public final class ValueParser {
     }
 
     /** A key is a string even in an export, but that has no comma, and no point in an integer. */
-    private byte[] parseMapKey(String text, DataType type) {
-        boolean usesNotation = ValueTypes.isNumber(type) && (text.contains(",") || !FRACTION_TYPES.contains(type));
+    private byte[] parseMapKey(String text, DataType type, boolean hasKeyWithComma) {
+        boolean usesNotation = ValueTypes.isNumber(type) && (hasKeyWithComma || !FRACTION_TYPES.contains(type));
         return usesNotation ? parseByNotation(text, type) : nestedScalars.parseScalar(text, type);
     }
 
@@ -182,15 +184,20 @@ public final class ValueParser {
     private byte[] readMap(JsonParser parser, MapType type) throws IOException {
         DataType keyType = type.getKeyType();
         ValueParser keys = selectParser(true);
-        List<byte[]> keysAndValues = new ArrayList<>();
+        Map<String, byte[]> valuesByKey = new LinkedHashMap<>();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            parser.nextToken();
+            valuesByKey.put(key, requireElement(readJson(parser, type.getValueType())));
+        }
+        boolean hasKeyWithComma = valuesByKey.keySet().stream().anyMatch(key -> key.contains(","));
+        List<byte[]> keysAndValues = new ArrayList<>();
+        valuesByKey.forEach((key, value) -> {
             keysAndValues.add(requireElement(
                     ValueTypes.isComposite(keyType)
                             ? keys.parseComposite(key, keyType)
-                            : keys.parseMapKey(key, keyType)));
-            parser.nextToken();
-            keysAndValues.add(requireElement(readJson(parser, type.getValueType())));
-        }
+                            : keys.parseMapKey(key, keyType, hasKeyWithComma)));
+            keysAndValues.add(value);
+        });
         return Values.encodeMap(keysAndValues);
     }
 

@@ -300,6 +300,9 @@ class RowSourceTest {
     @Test
     void rejectsAnAmbiguousPointInACollectionOnlyBesideADecimalComma() throws IOException {
         DataType type = DataTypes.frozenListOf(DataTypes.DECIMAL);
+        assertThat(listRejections("v\n\"['1.250','1.234,5']\"\n", type, createOptions(FileFormat.CSV))
+                        .getFirst())
+                .contains("--decimal-separator");
         String jsonLine = "{\"v\":[\"1.250\"]}\n";
         String csvLines = "v\n\"[\"\"1.250\"\"]\"\n";
 

@@ -291,6 +291,8 @@ class ValueParserTest {
         var commaParser = new ValueParser(new Notation(null, ZoneOffset.UTC, ',', false));
         DataType decimalMap = DataTypes.mapOf(DataTypes.DECIMAL, DataTypes.INT);
 
+        assertThat(convertText(commaParser, "{\"1.250\":1,\"1,25\":2}", decimalMap))
+                .isEqualTo("{\"1250\":1,\"1.25\":2}");
         assertThat(convertText(commaParser, "{\"1,500\":1}", decimalMap)).isEqualTo("{\"1.500\":1}");
         assertThat(convertText(commaParser, "{\"2.000\":1}", DataTypes.mapOf(DataTypes.INT, DataTypes.INT)))
                 .isEqualTo("{\"2000\":1}");

@@ -23,4 +23,9 @@ public interface Plan {
     default List<ColumnSpecification> getResultColumns() {
         return List.of();
     }
+
+    /** Returns the number of columns for which the plan holds data, which its text need not name. */
+    default int countColumns() {
+        return getResultColumns().size();
+    }
 }

@@ -96,6 +96,11 @@ public final class BatchPlan implements Plan {
     }
 
     @Override
+    public int countColumns() {
+        return writes.stream().mapToInt(CompiledWrite::countColumns).sum();
+    }
+
+    @Override
     public List<ColumnSpecification> getVariables() {
         return variables;
     }

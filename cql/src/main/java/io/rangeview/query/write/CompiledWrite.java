@@ -2,6 +2,7 @@ package io.rangeview.query.write;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.query.plan.Plan;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
 import io.rangeview.request.Condition;
@@ -107,5 +108,10 @@ record CompiledWrite(
             mutations.add(new Mutation(partitionKeys.get(mutations.size()), operations, List.of()));
         }
         return mutations;
+    }
+
+    /** Implements {@link Plan#countColumns}. */
+    int countColumns() {
+        return condition == null && json == null ? 0 : table.getColumns().size();
     }
 }

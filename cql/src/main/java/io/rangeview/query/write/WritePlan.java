@@ -24,6 +24,11 @@ public final class WritePlan implements Plan {
         this.conditionalWriter = write.condition() == null ? null : new ConditionalWriter(List.of(write), false);
     }
 
+    @Override
+    public int countColumns() {
+        return write.countColumns();
+    }
+
     CompiledWrite getWrite() {
         return write;
     }
