@@ -8,6 +8,7 @@ import static io.rangeview.table.changelog.RowAccess.OTHER_COLUMNS_BIT;
 import static io.rangeview.table.changelog.RowAccess.REMOVAL_BIT;
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
@@ -16,6 +17,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.KeyEncoding;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.ListAccess;
 import io.rangeview.table.changelog.RemovedValues;
@@ -98,7 +100,7 @@ final class RowAccessCollector {
         for (RowOperation.Assignment assignment : upsert.assignments()) {
             CollectionType type = findListType(assignment.columnId());
             if (type != null && assignment.value() != null) {
-                hashElements(rowHash, assignment.columnId(), type.decodeElements(assignment.value()))
+                hashElements(type, rowHash, assignment.columnId(), type.decodeElements(assignment.value()))
                         .forEach(hashes::add);
             }
         }
@@ -108,7 +110,7 @@ final class RowAccessCollector {
             if (type != null && value != null && update.kind() != ElementUpdate.Kind.REMOVE) {
                 List<byte[]> elements =
                         update.kind() == ElementUpdate.Kind.SET ? List.of(value) : type.decodeElements(value);
-                hashElements(rowHash, update.columnId(), elements).forEach(hashes::add);
+                hashElements(type, rowHash, update.columnId(), elements).forEach(hashes::add);
             }
         }
     }
@@ -188,16 +190,20 @@ final class RowAccessCollector {
             case ADD -> ListAccess.NONE;
             case PREPEND -> new ListAccess(columnBit, 0, 0, 0, RemovedValues.NONE);
             case REMOVE -> {
-                IntStream hashes = hashElements(rowHash, update.columnId(), type.decodeElements(value));
+                IntStream hashes = hashElements(type, rowHash, update.columnId(), type.decodeElements(value));
                 yield new ListAccess(0, 0, 0, columnBit, RemovedValues.collectHashes(hashes));
             }
             case SET -> new ListAccess(0, columnBit, columnBit, 0, RemovedValues.NONE);
         };
     }
 
-    private static IntStream hashElements(long rowHash, int columnId, List<byte[]> elements) {
-        return elements.stream()
-                .mapToInt(element -> Long.hashCode(Hashes.hashBytes(element) + 31 * rowHash + columnId));
+    /** Hashes the key encoding, in which equal values, such as 1.0 and 1.00, have equal bytes. */
+    private static IntStream hashElements(CollectionType type, long rowHash, int columnId, List<byte[]> elements) {
+        return elements.stream().mapToInt(element -> {
+            ByteWriter writer = new ByteWriter(element.length + 2);
+            type.getValueType().writeComparable(element, KeyEncoding.V2, writer);
+            return Long.hashCode(Hashes.hashBytes(writer.toByteArray()) + 31 * rowHash + columnId);
+        });
     }
 
     private boolean storesValue(RowOperation.Assignment assignment) {

@@ -75,6 +75,15 @@ final class ExtendedRange {
         setColumns(columns);
     }
 
+    /** Returns the id of the new column. */
+    int addColumn(CqlType type) {
+        int id = table.nextColumnId();
+        List<Column> columns = table.getColumns();
+        columns.add(new Column(id, "column" + id, type, ColumnKind.REGULAR, false));
+        setColumns(columns);
+        return id;
+    }
+
     void dropColumn(int columnId) {
         setColumns(table.getColumns().stream()
                 .filter(column -> column.id() != columnId)

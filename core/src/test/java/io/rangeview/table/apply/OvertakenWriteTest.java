@@ -26,10 +26,13 @@ import io.rangeview.request.RequestException.Kind;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.testing.ExpectedFailure;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -394,6 +397,18 @@ class OvertakenWriteTest {
                         updateElements(1, WAYPOINTS, ElementUpdate.Kind.ADD, null, encodeTexts(addedValues))))
                 .isNull();
         assertThat(range.readRows(WAYPOINTS)).containsExactly("[" + String.join(",", addedValues) + "]");
+    }
+
+    @Test
+    void overtakenAppendIsRefusedAfterTheRemovalOfAnEquivalentDecimal() {
+        CollectionType type = CollectionType.ofList(ScalarType.DECIMAL);
+        int columnId = range.addColumn(type);
+        byte[] added = type.encodeElements(List.of(Values.encodeDecimal(new BigDecimal("1.0"))));
+        byte[] removed = type.encodeElements(List.of(Values.encodeDecimal(new BigDecimal("1.00"))));
+        write(createPipelined(2), updateElements(1, columnId, ElementUpdate.Kind.REMOVE, null, removed));
+
+        assertThat(write(createPipelined(1), updateElements(1, columnId, ElementUpdate.Kind.ADD, null, added)))
+                .isEqualTo(Kind.INVALID);
     }
 
     @Test
