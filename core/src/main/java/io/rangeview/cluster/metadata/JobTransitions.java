@@ -65,15 +65,24 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (error != null) {
             return CommandResult.createRefusal(error);
         }
-        // Rebuilds run one at a time. One that is still queued starts after this request, and so satisfies it.
+        // Rebuilds run one at a time. One that has never run starts after this request, and so satisfies it.
         for (Job job : draft.jobs) {
             if (job.getKind() == JobKind.REBUILD
                     && job.state() == JobState.QUEUED
-                    && job.specification().equals(specification)) {
+                    && job.specification().equals(specification)
+                    && (draft.formatVersion == 1 || hasEarlierUnfinishedRebuild(job))) {
                 return new CommandResult(true, "", job.id());
             }
         }
         return new CommandResult(true, "", scheduler.addJob(specification, false));
+    }
+
+    /** An operator's rebuild never passes an earlier one, so true proves that {@code job} has not run. A resumed job is also {@code QUEUED}. */
+    private boolean hasEarlierUnfinishedRebuild(Job job) {
+        return draft.jobs.stream()
+                .anyMatch(other -> other.getKind() == JobKind.REBUILD
+                        && other.id() < job.id()
+                        && !other.state().isTerminal());
     }
 
     CommandResult setJobState(long jobId, JobState state) {

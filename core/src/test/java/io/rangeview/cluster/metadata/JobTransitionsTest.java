@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobTransitionsTest {
     private final MetadataFixture cluster = new MetadataFixture("abc", 8);
@@ -276,6 +278,22 @@ class JobTransitionsTest {
         finishJob(automaticId);
         assertThat(getJob(pausedId).state()).isEqualTo(JobState.RUNNING);
         assertThat(getJob(queuedId).state()).isEqualTo(JobState.QUEUED);
+    }
+
+    @ParameterizedTest(name = "paused in phase {0}")
+    @ValueSource(ints = {0, 1, 2})
+    void startsANewRebuildInsteadOfJoiningAResumedOne(int phase) {
+        long resumedId = startJob(JobKind.REBUILD, false);
+        IntStream.range(0, phase).forEach(_ -> finishPhase(resumedId));
+        cluster.submit(new SetJobState(resumedId, JobState.PAUSED));
+        cluster.submit(new ReportDriftedReplica(1, 5));
+        cluster.submit(new SetJobState(resumedId, JobState.RUNNING));
+        assertThat(getJob(resumedId).state()).isEqualTo(JobState.QUEUED);
+
+        long newId = startJob(JobKind.REBUILD, false);
+
+        assertThat(newId).isGreaterThan(resumedId);
+        assertThat(startJob(JobKind.REBUILD, false)).isEqualTo(newId);
     }
 
     @Test
