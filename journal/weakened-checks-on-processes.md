@@ -37,12 +37,12 @@ With the fix, that seed passed one run. It compares row counts and digests, but 
 | --- | --- | --- |
 | `StalledDiskTest` | Stall detection, its 10 s, the unsynced vote, no exclusion for a stall, the metadata handover | Each fails cases |
 | | The handover's target must be able to win | **None failed.** `stalledMetadataLeaderStaysIfNoOtherVoterCanWinAnElection` now does |
-| | That, and the target must not be stalled | **`stallOfAllDisksKeepsTheLeaders` still passes,** also with a stricter assertion. It has never been seen to fail |
+| | That, and the target must not be stalled | **`stallOfAllDisksKeepsTheLeaders` still passed:** its stall also blocked the workers, so no voter sent a report or could be a target. Its new case stalls only the syncs, and fails |
 | `NodeRemovalDecisionTest` | The metadata handover, the voters' observations, the handover of a blocked move | Each of the three later tests fails. The other two were expected failures before their fixes |
 | `PausedRebuildTest` | The pause, and the repair's exception for it | All three cases fail |
 | `ApplyBudgetTest` | The limits, their size, format 3's exemptions, the permit, the delta limit, hashed keys, the comparison limit | 18 of 21 fail. The guards of the other three were not removed; their authors saw them fail |
 | `StoreRecoveryTest`, `DamagedStoreTest`, `RangeSalvageTest` | Omitting ranges, resuming, the snapshot's space check | Each fails cases |
 | | A resumed copy skips ranges that have advanced; members start at different ranges; the space check within a range | **None failed.** `BaseStoreCopierTest` now does for each |
-| | Subtracting the reserve from the node's free bytes | **None fails.** Its computation and its consumer are tested separately |
+| | Subtracting the reserve from the node's free bytes | **None failed.** `DiskMeterTest` now does |
 | `MetadataGroupTest`, a new case | The leader skips a resent command | It logs six entries instead of one |
 | `NodeSupervisorTest`, a new case | A removal does not count toward the exit for a bad disk | The node exits with 1 |

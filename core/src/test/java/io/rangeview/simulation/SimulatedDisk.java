@@ -13,6 +13,7 @@ public final class SimulatedDisk {
     private final SimulatedStore viewStore;
     private final SimulatedLogDirectory logDirectory;
     private final MemoryFile metadataFile = new MemoryFile();
+    private long syncDelayNanos;
     private long minLatencyNanos = 20_000;
     private long maxLatencyNanos = 2_000_000;
 
@@ -96,6 +97,15 @@ public final class SimulatedDisk {
         }
         baseStore.write(writes);
         baseStore.flush();
+    }
+
+    /** Adds {@code delayNanos} to each later log sync, but to no worker task. */
+    public void setSyncDelayNanos(long delayNanos) {
+        syncDelayNanos = delayNanos;
+    }
+
+    long drawSyncLatencyNanos() {
+        return syncDelayNanos + drawLatencyNanos();
     }
 
     long drawLatencyNanos() {

@@ -210,7 +210,7 @@ public final class SimulatedProcess {
     private void scheduleLogWrite() {
         schedule(simulator.drawDelayNanos(5_000, 200_000), () -> {
             raftLog.writeFrame();
-            schedule(disk.drawLatencyNanos(), () -> {
+            schedule(disk.drawSyncLatencyNanos(), () -> {
                 if (raftLog.syncFrame()) {
                     scheduleLogWrite();
                 }

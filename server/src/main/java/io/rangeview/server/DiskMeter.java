@@ -4,22 +4,29 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.Store;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /** Measures the data directory's volume, and keeps the result for threads that must not block. Thread-safe. */
 final class DiskMeter {
     private final Path dataDirectory;
+    private final LongSupplier freeBytesSupplier;
     private volatile long latestFreeBytes;
     private volatile long salvageReserveBytes;
 
     /** Blocks on the file system. */
     DiskMeter(Path dataDirectory) {
+        this(dataDirectory, dataDirectory.toFile()::getUsableSpace);
+    }
+
+    DiskMeter(Path dataDirectory, LongSupplier freeBytesSupplier) {
         this.dataDirectory = dataDirectory;
-        this.latestFreeBytes = dataDirectory.toFile().getUsableSpace();
+        this.freeBytesSupplier = freeBytesSupplier;
+        this.latestFreeBytes = freeBytesSupplier.getAsLong();
     }
 
     /** Blocks on the file system. */
     long measureFreeBytes() {
-        long freeBytes = dataDirectory.toFile().getUsableSpace();
+        long freeBytes = freeBytesSupplier.getAsLong();
         latestFreeBytes = freeBytes;
         return freeBytes;
     }

@@ -166,15 +166,26 @@ final class StalledDiskTest {
         }
     }
 
-    @Test
-    void stallOfAllDisksKeepsTheLeaders() {
+    /** A node whose workers are stalled too sends no report, and so is never the target of a transfer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stallOfAllDisksKeepsTheLeaders(boolean areWorkersStalled) {
         cluster.runFor(Duration.ofSeconds(20));
         Machine metadataLeader = findMetadataLeader(cluster);
-        cluster.getMachines()
-                .forEach(machine ->
-                        machine.getDisk().setLatencyNanos(Duration.ofSeconds(40).toNanos()));
+        long stallNanos = Duration.ofSeconds(40).toNanos();
+        for (Machine machine : cluster.getMachines()) {
+            if (areWorkersStalled) {
+                machine.getDisk().setLatencyNanos(stallNanos);
+            } else {
+                machine.getDisk().setSyncDelayNanos(stallNanos);
+            }
+        }
+
         writeFor(cluster, Duration.ofSeconds(30));
 
+        assertThat(cluster.getMachines())
+                .as("stalled machines")
+                .allMatch(machine -> cluster.getStatus(machine).isDiskStalled());
         assertThat(findMetadataLeader(cluster)).isSameAs(metadataLeader);
         assertThat(cluster.getMachines())
                 .extracting(machine -> cluster.waitFor(cluster.call(
@@ -187,7 +198,9 @@ final class StalledDiskTest {
         cluster.getMachines()
                 .forEach(machine ->
                         machine.getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos()));
+        cluster.getMachines().forEach(machine -> machine.getDisk().setSyncDelayNanos(0));
         cluster.runFor(Duration.ofSeconds(45));
+        assertThat(findMetadataLeader(cluster)).as("leader after the stall").isSameAs(metadataLeader);
         cluster.writeRows(metadataLeader, ROW_COUNT, 1, 10);
         assertNoVoterIsSuspended();
     }
