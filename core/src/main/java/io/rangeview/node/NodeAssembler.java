@@ -28,6 +28,7 @@ import io.rangeview.table.replica.PartSender;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReplicaControl;
+import io.rangeview.view.source.OversizedChunkPermits;
 import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
@@ -64,6 +65,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 maintenanceBucket,
                 new ForwardingPartSender(),
                 new Semaphore(environment.options().maxLargeEntryCount(), true),
+                new OversizedChunkPermits(environment.options().queueBytes() * shardCount),
                 faults,
                 counters);
     }

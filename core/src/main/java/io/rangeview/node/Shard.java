@@ -46,6 +46,7 @@ import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
 import io.rangeview.view.source.FeedSource;
+import io.rangeview.view.source.OversizedChunkPermits;
 import io.rangeview.view.source.SourceEnvironment;
 import io.rangeview.view.subscriber.SubscriberEnvironment;
 import io.rangeview.view.subscriber.ViewHost;
@@ -97,6 +98,7 @@ final class Shard {
             MaintenanceBucket maintenanceBucket,
             PartSender partSender,
             Semaphore largeEntryPermits,
+            OversizedChunkPermits chunkPermits,
             FaultInjector faults,
             Counters counters) {}
 
@@ -137,7 +139,8 @@ final class Shard {
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listMembers()));
         this.feedSource = new FeedSource(
-                new SourceEnvironment(runtime, maintenanceBudget, shared.faults(), shared.counters()),
+                new SourceEnvironment(
+                        runtime, maintenanceBudget, shared.faults(), shared.counters(), shared.chunkPermits()),
                 transport,
                 metadata.getLayout().rangeCount(),
                 options.queueBytes(),

@@ -11,7 +11,7 @@ import java.util.List;
  * The result of applying consecutive entries to one range.
  *
  * @param outcomes the writes to answer, retries of earlier writes included
- * @param deltas in index order; incomplete if {@code deltaBytes} exceeds {@link #MAX_DELTA_BYTES}
+ * @param deltas in index order; incomplete if {@code deltaBytes} exceeds {@link #MAX_DELTA_BYTES} or the limit of {@link #limitDeltas}
  * @param cancellations a part without operations for each overdue batch that a write waits for
  * @param rowDependentIds the writes that these entries could refuse on a replica with other rows
  */
@@ -25,4 +25,11 @@ public record AppliedBatch(
         List<WriteId> rowDependentIds) {
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
     public static final long MAX_DELTA_BYTES = 16 << 20;
+
+    /** Returns this batch without its deltas if they exceed {@code maxBytes}. Its {@link #deltaBytes} then make the feeds catch up. */
+    public AppliedBatch limitDeltas(long maxBytes) {
+        return deltaBytes <= Math.min(maxBytes, MAX_DELTA_BYTES)
+                ? this
+                : new AppliedBatch(record, position, outcomes, List.of(), deltaBytes, cancellations, rowDependentIds);
+    }
 }

@@ -197,8 +197,10 @@ final class ApplyScheduler {
                         && !isTimeUp.getAsBoolean())) {
             Work work = works.get(batches.size());
             long startNanos = runtime.getNowNanos();
-            CheckedRead<AppliedBatch> batch =
-                    CheckedRead.run(() -> work.replica().applyEntries(work.entries(), writes, isTimeUp, permit));
+            // The feeds have the same limit. Deltas that they would drop must not wait for the loop without a permit.
+            CheckedRead<AppliedBatch> batch = CheckedRead.run(() -> work.replica()
+                    .applyEntries(work.entries(), writes, isTimeUp, permit)
+                    .limitDeltas(maxRunningBytes));
             batches.add(batch);
             durationsNanos.add(runtime.getNowNanos() - startNanos);
             deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();

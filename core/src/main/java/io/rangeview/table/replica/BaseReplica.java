@@ -444,7 +444,7 @@ public final class BaseReplica {
         observer.handleBatch(this, batch);
         proposer.handleBatch(batch);
         appliedWaiters.releaseUpTo(position.index());
-        if (!batch.deltas().isEmpty()) {
+        if (batch.deltaBytes() > 0) {
             verifier.announceChain();
         }
         verifier.startCheckIfAwaited();

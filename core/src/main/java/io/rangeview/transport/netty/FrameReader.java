@@ -59,6 +59,9 @@ final class FrameReader {
         }
         ByteReader frame = new ByteReader(array, start + TYPE_OFFSET, payloadLength + 1);
         start += HEADER_BYTES + payloadLength;
+        if (payloadLength > FrameWriter.MAX_REUSED_CAPACITY) {
+            moveContentTo(new byte[Math.max(INITIAL_CAPACITY, end - start)]);
+        }
         return frame;
     }
 

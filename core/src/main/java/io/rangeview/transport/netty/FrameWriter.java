@@ -24,6 +24,9 @@ final class FrameWriter {
     static final int KEEP_ALIVE_TYPE = 255;
     static final int INITIAL_CAPACITY = 4 << 10;
 
+    /** A larger array is freed after each use, because every connection could otherwise keep one of the largest row's size. */
+    static final int MAX_REUSED_CAPACITY = 6 << 20;
+
     private final CRC32C checksum = new CRC32C();
     private ByteWriter writer = new ByteWriter(INITIAL_CAPACITY);
     private int peakLength;
@@ -77,6 +80,9 @@ final class FrameWriter {
     private void clearFrames() {
         peakLength = Math.max(peakLength, writer.getLength());
         writer.truncate(0);
+        if (writer.getArray().length > MAX_REUSED_CAPACITY) {
+            writer = new ByteWriter(INITIAL_CAPACITY);
+        }
     }
 
     private void fillHeader(int frameOffset) {

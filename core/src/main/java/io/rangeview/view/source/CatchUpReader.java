@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,8 @@ final class CatchUpReader {
     enum NoChunk implements Result {
         /** The scan of the change log has not reached the snapshot's index. The next read continues it. */
         SCANNING,
+        /** The read was aborted for lack of a permit, so its reader must be discarded. */
+        NO_PERMIT,
         CHANGE_LOG_TRIMMED,
         VIEW_DROPPED
     }
@@ -82,13 +85,19 @@ final class CatchUpReader {
                 && position.highWaterMark() == feedPosition.highWaterMark();
     }
 
+    Result readChunk(StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds) {
+        return readChunk(snapshot, view, baseLargeColumnIds, _ -> {});
+    }
+
     /**
      * Reads the next chunk. It moves the cursor if any entry follows it, unless a limit in bytes ends it first.
      *
      * @param view from a schema that is at least as new as {@code snapshot}
      * @param baseLargeColumnIds the base table's columns that have held a large cell up to the feed's high-water mark
+     * @param loadListener gets the length of each large value. If it throws, this reader must be discarded
      */
-    Result readChunk(StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds) {
+    Result readChunk(
+            StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds, LongConsumer loadListener) {
         ChangeLog changeLog = new ChangeLog(snapshot, keyspace);
         FeedPosition logEnd = findLogEnd(changeLog);
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
@@ -104,7 +113,7 @@ final class CatchUpReader {
         if (pendingRows.getScannedIndex() < logEnd.cursor()) {
             return pendingRows.hasTooManyRemovedKeys() ? deleteRemovedKeys(largeColumnIds) : NoChunk.SCANNING;
         }
-        List<RowMutation> mutations = readRows(snapshot, view, largeColumnIds);
+        List<RowMutation> mutations = readRows(snapshot, view, largeColumnIds, loadListener);
         position =
                 new FeedPosition(SegmentState.COMPLETE, pendingRows.getCursor(), logEnd.cursor(), logEnd.chain(), null);
         if (pendingRows.isEmpty()) {
@@ -144,13 +153,14 @@ final class CatchUpReader {
      * Prefers to end between two entries, since the cursor cannot name a part of one. But an entry's rows can have grown
      * to any total size since, so the byte limit ends a chunk anywhere, and the cursor then stays before that entry.
      */
-    private List<RowMutation> readRows(StoreReader snapshot, ViewFunction view, List<Integer> largeColumnIds) {
+    private List<RowMutation> readRows(
+            StoreReader snapshot, ViewFunction view, List<Integer> largeColumnIds, LongConsumer loadListener) {
         List<RowMutation> mutations = new ArrayList<>();
         long byteCount = 0;
         int rowCount = 0;
         while (!pendingRows.isEmpty()) {
             PendingRows.Row row = pendingRows.removeFirstRow();
-            for (RowMutation mutation : readRow(snapshot, view, row, largeColumnIds)) {
+            for (RowMutation mutation : readRow(snapshot, view, row, largeColumnIds, loadListener)) {
                 mutations.add(mutation);
                 byteCount += mutation.getByteCount();
             }
@@ -173,8 +183,19 @@ final class CatchUpReader {
     }
 
     private List<RowMutation> readRow(
-            StoreReader snapshot, ViewFunction view, PendingRows.Row row, List<Integer> largeColumnIds) {
-        ValueLoader loader = ValueLoader.forStoredRow(snapshot, row.baseKey);
+            StoreReader snapshot,
+            ViewFunction view,
+            PendingRows.Row row,
+            List<Integer> largeColumnIds,
+            LongConsumer loadListener) {
+        ValueLoader storedValues = ValueLoader.forStoredRow(snapshot, row.baseKey);
+        ValueLoader loader = cell -> {
+            byte[] value = storedValues.loadValue(cell);
+            if (cell.isLarge()) {
+                loadListener.accept(value.length);
+            }
+            return value;
+        };
         ViewRow viewRow = row.isPresent
                 ? view.deriveRow(row.baseKey, BaseRow.decodeLiveCells(readRecord(snapshot, row)), loader)
                 : null;

@@ -9,6 +9,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.view.source.OversizedChunkPermits.Permit;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.RejectionCause;
@@ -16,12 +17,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -40,11 +43,8 @@ final class CatchUpScheduler {
     /** A smaller chunk needs too little memory to count as running while it waits for the other voters. */
     private static final long SMALL_CHUNK_BYTES = 32 << 10;
 
-    /** Only a row of several MiB makes a chunk this large. Each view has that row, and each stream queues all its running chunks. */
-    private static final long OVERSIZED_CHUNK_BYTES = 6 << 20;
-
-    /** For this long after an oversized chunk, only one chunk runs. */
-    private static final long SERIAL_READ_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** A chunk keeps its permit at most this long after its read, so that a stalled subscriber or range stops no other. */
+    private static final long PERMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** About 10 s of a busy range: a feed that is further behind has stopped serving reads anyway. */
     private static final int MAX_FOREGROUND_ENTRIES = 2048;
@@ -61,11 +61,14 @@ final class CatchUpScheduler {
             Comparator.comparingLong(Priority::missingEntryCount).thenComparingLong(Priority::arrivalNumber));
     private final Map<OutgoingFeed, Priority> prioritiesByFeed = new HashMap<>();
     private final Map<OutgoingFeed, CatchUpReader> readersByFeed = new LinkedHashMap<>();
+
+    /** The feeds that have met an oversized chunk, and acquire a permit before they read. An aborted read would lose their progress. */
+    private final Set<OutgoingFeed> oversizedFeeds = new HashSet<>();
+
     private final CoalescedTask dispatcher;
     private int runningChunkCount;
     private long arrivalCount;
-    private long oversizedChunkCount;
-    private long lastOversizedChunkNanos;
+    private boolean isPermitRequested;
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
@@ -87,6 +90,7 @@ final class CatchUpScheduler {
 
     void removeFeed(OutgoingFeed feed) {
         dequeueFeed(feed);
+        oversizedFeeds.remove(feed);
         if (readersByFeed.remove(feed) != null) {
             requestDispatch();
         }
@@ -111,21 +115,44 @@ final class CatchUpScheduler {
 
     private void startReads() {
         Iterator<OutgoingFeed> feeds = waitingFeeds.values().iterator();
-        while (runningChunkCount < getMaxRunningChunkCount() && feeds.hasNext()) {
+        while (runningChunkCount < MAX_RUNNING_CHUNKS && feeds.hasNext()) {
             OutgoingFeed feed = feeds.next();
-            if (feed.hasCredit() && (readersByFeed.containsKey(feed) || reserveReader(feed))) {
+            if (oversizedFeeds.contains(feed)) {
+                if (feed.hasCredit()) {
+                    requestPermit();
+                }
+            } else if (prepareRead(feed)) {
                 feeds.remove();
                 prioritiesByFeed.remove(feed);
-                startRead(feed);
+                startRead(feed, null);
             }
         }
     }
 
-    private int getMaxRunningChunkCount() {
-        return oversizedChunkCount > 0
-                        && environment.runtime().getNowNanos() - lastOversizedChunkNanos < SERIAL_READ_NANOS
-                ? 1
-                : MAX_RUNNING_CHUNKS;
+    private void requestPermit() {
+        if (!isPermitRequested) {
+            isPermitRequested = true;
+            environment
+                    .chunkPermits()
+                    .requestPermit(permit -> environment.runtime().loop().execute(() -> startOversizedRead(permit)));
+        }
+    }
+
+    private void startOversizedRead(Permit permit) {
+        isPermitRequested = false;
+        for (OutgoingFeed feed : waitingFeeds.values()) {
+            if (oversizedFeeds.contains(feed) && prepareRead(feed)) {
+                dequeueFeed(feed);
+                startRead(feed, permit);
+                requestDispatch();
+                return;
+            }
+        }
+        permit.releasePermit();
+    }
+
+    private boolean prepareRead(OutgoingFeed feed) {
+        return feed.hasCredit() && (readersByFeed.containsKey(feed) || reserveReader(feed));
     }
 
     /** At the limit, discards the reader of a feed that is stalled or far more behind, so that it delays no other. */
@@ -141,10 +168,9 @@ final class CatchUpScheduler {
         return evictedFeed.isPresent();
     }
 
-    private void startRead(OutgoingFeed feed) {
+    private void startRead(OutgoingFeed feed, @Nullable Permit permit) {
         BaseReplica replica = feed.getReplica();
-        boolean isFirstRead = !readersByFeed.containsKey(feed);
-        long initialOversizedCount = oversizedChunkCount;
+        ChunkReservation reservation = new ChunkReservation(environment.chunkPermits(), permit);
         CatchUpReader reader = getOrCreateReader(feed);
         int tableId =
                 requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
@@ -152,7 +178,17 @@ final class CatchUpScheduler {
         runningChunkCount++;
         Function<StoreReader, CatchUpReader.Result> read = snapshot -> {
             ViewFunction view = replica.getLatestSchema().findView(feed.getViewId());
-            return view == null ? CatchUpReader.NoChunk.VIEW_DROPPED : reader.readChunk(snapshot, view, largeColumnIds);
+            if (view == null) {
+                return CatchUpReader.NoChunk.VIEW_DROPPED;
+            }
+            try {
+                CatchUpReader.Result result =
+                        reader.readChunk(snapshot, view, largeColumnIds, reservation::addLoadedBytes);
+                reservation.reserveBytes(countBytes(listMutations(result)));
+                return result;
+            } catch (ChunkReservation.NoPermitException _) {
+                return CatchUpReader.NoChunk.NO_PERMIT;
+            }
         };
         long cursor = feed.getPosition().cursor();
         boolean isForeground = countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES;
@@ -160,33 +196,43 @@ final class CatchUpScheduler {
                 ? environment.runtime().foregroundWorkers()
                 : environment.runtime().backgroundWorkers();
         replica.readSnapshot(replica.limitChangeLogReads(workers, cursor), read, result -> {
-            if (result instanceof CatchUpReader.Chunk chunk && countBytes(chunk.mutations()) > OVERSIZED_CHUNK_BYTES) {
-                // Of concurrent reads, only one keeps its chunk. A new reader loses no progress by starting again.
-                if (isFirstRead && oversizedChunkCount != initialOversizedCount) {
-                    readersByFeed.remove(feed);
-                    handleResult(feed, CatchUpReader.NoChunk.SCANNING);
-                    return;
+            if (countBytes(listMutations(result)) > ChunkReservation.OVERSIZED_CHUNK_BYTES) {
+                markOversized(feed);
+                environment.runtime().loop().schedule(PERMIT_TIMEOUT_NANOS, reservation::releasePermit);
+            } else {
+                reservation.releasePermit();
+                if (result instanceof CatchUpReader.Chunk chunk
+                        && chunk.position().cursor() > cursor) {
+                    oversizedFeeds.remove(feed);
                 }
-                oversizedChunkCount++;
-                lastOversizedChunkNanos = environment.runtime().getNowNanos();
             }
             if (isForeground) {
-                handleResult(feed, result);
+                handleResult(feed, result, reservation);
             } else {
-                paceResult(feed, result);
+                paceResult(feed, result, reservation);
             }
         });
     }
 
-    private void paceResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result) {
-        List<RowMutation> mutations = result instanceof CatchUpReader.Chunk chunk ? chunk.mutations() : List.of();
+    private void markOversized(OutgoingFeed feed) {
+        if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
+            oversizedFeeds.add(feed);
+        }
+    }
+
+    private static List<RowMutation> listMutations(CatchUpReader.@Nullable Result result) {
+        return result instanceof CatchUpReader.Chunk chunk ? chunk.mutations() : List.of();
+    }
+
+    private void paceResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result, ChunkReservation reservation) {
+        List<RowMutation> mutations = listMutations(result);
         environment
                 .budget()
                 .paceRead(
                         MaintenancePriority.RESTORE,
                         countBytes(mutations),
                         mutations.size(),
-                        () -> handleResult(feed, result));
+                        () -> handleResult(feed, result, reservation));
     }
 
     private static long countBytes(List<RowMutation> mutations) {
@@ -208,12 +254,17 @@ final class CatchUpScheduler {
         return reader;
     }
 
-    private void handleResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result) {
+    private void handleResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result, ChunkReservation reservation) {
         if (result instanceof CatchUpReader.Chunk chunk) {
             if (chunk.position().isExact()) {
                 readersByFeed.remove(feed);
+                oversizedFeeds.remove(feed);
             }
-            sendOnceVerified(feed, chunk);
+            sendOnceVerified(feed, chunk, reservation);
+        } else if (result == CatchUpReader.NoChunk.NO_PERMIT) {
+            readersByFeed.remove(feed);
+            markOversized(feed);
+            handleResult(feed, CatchUpReader.NoChunk.SCANNING, reservation);
         } else if (result == CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED) {
             rejectFeed(feed, RejectionCause.CHANGE_LOG_TRIMMED);
         } else if (result != CatchUpReader.NoChunk.SCANNING || feed.getStage() == OutgoingFeed.Stage.CLOSED) {
@@ -224,7 +275,7 @@ final class CatchUpScheduler {
         }
     }
 
-    private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk) {
+    private void sendOnceVerified(OutgoingFeed feed, CatchUpReader.Chunk chunk, ChunkReservation reservation) {
         BaseReplica replica = feed.getReplica();
         boolean isSmall = countBytes(chunk.mutations()) < SMALL_CHUNK_BYTES;
         if (isSmall) {
@@ -236,6 +287,7 @@ final class CatchUpScheduler {
             } else {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             }
+            feed.runAfterAcknowledgement(reservation::releasePermit);
             if (!isSmall) {
                 finishChunk();
             }

@@ -76,7 +76,7 @@ public final class FeedSource implements ReplicaObserver {
     @Override
     public void handleBatch(BaseReplica replica, AppliedBatch batch) {
         RangeSource source = getOrCreateSource(replica, batch.record().firstIndex() - 1);
-        if (!batch.deltas().isEmpty()) {
+        if (batch.deltaBytes() > 0) {
             FeedPosition end = FeedPosition.createExact(
                     batch.record().getLastIndex(), batch.record().getLastChain());
             source.getRecentDeltas().addBatch(new DeltaBatch(end, batch.deltas()), batch.deltaBytes());

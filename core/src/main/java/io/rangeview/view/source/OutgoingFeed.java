@@ -31,6 +31,7 @@ final class OutgoingFeed {
     private final int number;
     private final int viewId;
     private final BitSet viewRanges;
+    private final List<Runnable> acknowledgementCallbacks = new ArrayList<>(0);
     private Stage stage = Stage.VALIDATING;
     private FeedPosition position;
     private long subscriberCursor;
@@ -106,6 +107,7 @@ final class OutgoingFeed {
             sender.sendDeferrable(new StreamEvent.Queued(number));
         }
         stage = nextStage;
+        runAcknowledgementCallbacks();
     }
 
     /** Returns the position from which the next frame continues. */
@@ -133,6 +135,20 @@ final class OutgoingFeed {
 
     void acknowledgeFrame() {
         unacknowledgedFrameCount = Math.max(0, unacknowledgedFrameCount - 1);
+        runAcknowledgementCallbacks();
+    }
+
+    /** Runs {@code callback} once the subscriber has stored all paced frames, or the feed is closed. */
+    void runAfterAcknowledgement(Runnable callback) {
+        acknowledgementCallbacks.add(callback);
+        runAcknowledgementCallbacks();
+    }
+
+    private void runAcknowledgementCallbacks() {
+        if (stage == Stage.CLOSED || !hasUnacknowledgedFrames()) {
+            acknowledgementCallbacks.forEach(Runnable::run);
+            acknowledgementCallbacks.clear();
+        }
     }
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */

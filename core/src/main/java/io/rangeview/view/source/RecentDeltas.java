@@ -48,7 +48,7 @@ final class RecentDeltas {
         void addBatch(DeltaBatch batch, long deltaBytes) {
             long byteCount = deltaBytes
                     + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
-            if (byteCount > Math.min(maxBytes, AppliedBatch.MAX_DELTA_BYTES)) {
+            if (batch.deltas().isEmpty() || byteCount > Math.min(maxBytes, AppliedBatch.MAX_DELTA_BYTES)) {
                 recordRemovalUpTo(batch.end().cursor());
                 return;
             }

@@ -7,4 +7,8 @@ import io.rangeview.table.FaultInjector;
 
 /** What the copies and catch-ups of one shard need to read their chunks. */
 public record SourceEnvironment(
-        ShardRuntime runtime, MaintenanceBudget budget, FaultInjector faults, Counters counters) {}
+        ShardRuntime runtime,
+        MaintenanceBudget budget,
+        FaultInjector faults,
+        Counters counters,
+        OversizedChunkPermits chunkPermits) {}

@@ -2,13 +2,18 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.request.RowOperation;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.RetainedBytes;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import io.rangeview.view.stream.StreamEvent;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +66,46 @@ final class CatchUpTest {
         assertThat(maxFrameCount).as("queued frames of the three streams").isLessThanOrEqualTo(3);
         largeCluster.assertConvergence(1);
         assertThat(largeCluster.sumCounter(Counter.CATCH_UP_ROWS)).isPositive();
+    }
+
+    /** The read and the write of a chunk each take 20 ms, so a node with one permit delivers at most one in 30 ms. */
+    @Test
+    void allShardsOfANodeSendOneOversizedRowAtATime() {
+        int rowCount = 4;
+        ShipmentCluster largeCluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 8, 4, 3),
+                ShipmentCluster.createOptions(Duration.ofHours(1), 4 << 20),
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        largeCluster.createView(Shipments.createDriverView(2));
+        Machine coordinator = largeCluster.getMachine(0);
+        for (int id = 0; id < rowCount; id++) {
+            largeCluster.waitFor(
+                    largeCluster.startWrite(coordinator, id, List.of(ShipmentCluster.createUpsert(0, 1, 7 << 20))));
+            largeCluster.runFor(Duration.ofSeconds(1));
+        }
+        largeCluster
+                .getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(20).toNanos()));
+
+        var newDriver = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(2));
+        RowOperation move =
+                new RowOperation.Upsert(List.of(Values.encodeInt(0)), true, List.of(newDriver), List.of(), 0);
+        IntStream.range(0, rowCount).forEach(id -> largeCluster.startWrite(coordinator, id, List.of(move)));
+        LongSummaryStatistics chunkCounts = new LongSummaryStatistics();
+        while (chunkCounts.getCount() < 50) {
+            long initialMutationCount = largeCluster.sumCounter(Counter.CATCH_UP_ROWS);
+            largeCluster.runFor(Duration.ofMillis(30));
+            // Each chunk has a delete and a put.
+            chunkCounts.accept((largeCluster.sumCounter(Counter.CATCH_UP_ROWS) - initialMutationCount) / 2);
+        }
+
+        assertThat(chunkCounts.getMax()).as("chunks of three nodes in 30 ms").isLessThanOrEqualTo(3);
+        assertThat(chunkCounts.getSum())
+                .as("chunks before any permit has timed out")
+                .isEqualTo(3L * rowCount);
+        largeCluster.assertConvergence(rowCount);
     }
 
     private void writeRepeatedly(int number) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.simulation.RetainedBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -43,6 +44,21 @@ class FrameCodecTest {
         }
 
         assertThat(receivedTexts).isEqualTo(sentTexts);
+    }
+
+    @Test
+    void freesTheArraysOfAnOversizedFrameAtOnce() {
+        FrameReader reader = new FrameReader();
+        writer.appendFrame(1, output -> output.writeBytes(new byte[7 << 20]));
+        writer.appendFrame(2, output -> output.writeString("next"));
+        writer.drainTo(reader);
+
+        ByteReader largeFrame = reader.readFrame(8 << 20);
+
+        assertThat(RetainedBytes.countArrayBytes(List.of(reader, writer))).isLessThan(MAX_PAYLOAD_BYTES);
+        assertThat(reader.readFrame(MAX_PAYLOAD_BYTES).readByte()).isEqualTo(2);
+        assertThat(largeFrame.readByte()).isEqualTo(1);
+        assertThat(largeFrame.readBytes()).hasSize(7 << 20);
     }
 
     @Test
