@@ -25,6 +25,8 @@ final class RetainedSnapshots {
     static final int MAX_PAGING_SNAPSHOT_COUNT = 16_384;
 
     private static final int MIN_PAGING_SNAPSHOTS_PER_SHARD = 2048;
+
+    /** Bounds the snapshots that a flush narrows on the foreground workers only for repeated requests. */
     private static final int MAX_SUPERSEDED_COUNT = 1024;
 
     static final long MAX_PAGING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -33,6 +35,7 @@ final class RetainedSnapshots {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ShardRuntime runtime;
+    private final ReclaimableSnapshots reclaimableSnapshots;
     private final Map<SnapshotId, RetainedSnapshot> snapshotsById = new LinkedHashMap<>();
 
     /** The snapshots that paging states name and no page has needed so far, oldest first, each with its test for moved rows. */
@@ -63,8 +66,9 @@ final class RetainedSnapshots {
         }
     }
 
-    RetainedSnapshots(ShardRuntime runtime) {
+    RetainedSnapshots(ShardRuntime runtime, ReclaimableSnapshots reclaimableSnapshots) {
         this.runtime = runtime;
+        this.reclaimableSnapshots = reclaimableSnapshots;
     }
 
     /** Takes over {@code snapshot}. At {@link #MAX_SNAPSHOT_COUNT}, closes it and returns null. */
@@ -92,7 +96,7 @@ final class RetainedSnapshots {
     @Nullable
     ViewSnapshot renewSnapshot(SnapshotId id) {
         RetainedSnapshot retained = snapshotsById.get(id);
-        if (retained == null) {
+        if (retained == null || retained.snapshot.isClosed()) {
             return null;
         }
         retained.lastUseNanos = runtime.getNowNanos();
@@ -112,7 +116,7 @@ final class RetainedSnapshots {
         retained.idleTimeoutNanos = Math.clamp(idleTimeoutNanos, IDLE_TIMEOUT_NANOS, MAX_PAGING_TIMEOUT_NANOS);
         moveTestsBySpeculativeId.remove(id);
         movedPagingIds.remove(id);
-        supersededIds.remove(id);
+        removeSupersededId(retained);
         boolean wasRequired = requiredPagingIds.remove(id);
         int maxCount = Math.max(MIN_PAGING_SNAPSHOTS_PER_SHARD, MAX_PAGING_SNAPSHOT_COUNT / runtime.shardCount());
         if (countPagingSnapshots() == maxCount) {
@@ -131,13 +135,23 @@ final class RetainedSnapshots {
                 || movedPagingIds.remove(id)
                 || requiredPagingIds.remove(id)
                 || supersededIds.remove(id);
-        if (!isNamed || Objects.requireNonNull(snapshotsById.get(id)).isNarrowed) {
+        if (!isNamed) {
             releaseSnapshot(id);
             return;
         }
         supersededIds.add(id);
+        RetainedSnapshot retained = Objects.requireNonNull(snapshotsById.get(id));
+        if (retained.isNarrowed) {
+            reclaimableSnapshots.addSnapshot(retained.snapshot);
+        }
         if (supersededIds.size() > MAX_SUPERSEDED_COUNT) {
             releaseSnapshot(supersededIds.getFirst());
+        }
+    }
+
+    private void removeSupersededId(RetainedSnapshot retained) {
+        if (supersededIds.remove(retained.id) && retained.isNarrowed) {
+            reclaimableSnapshots.removeSnapshot(retained.snapshot);
         }
     }
 
@@ -146,7 +160,7 @@ final class RetainedSnapshots {
         if (retained != null) {
             moveTestsBySpeculativeId.remove(id);
             movedPagingIds.remove(id);
-            supersededIds.remove(id);
+            removeSupersededId(retained);
             requiredPagingIds.remove(id);
             runOnWorker(retained.snapshot::close);
         }
@@ -188,17 +202,32 @@ final class RetainedSnapshots {
 
     /** The disk space is reserved for the snapshots that some client is known to need. */
     private void narrowSnapshot(RetainedSnapshot retained) {
-        if (supersededIds.contains(retained.id)) {
-            releaseSnapshot(retained.id);
-            return;
-        }
+        ViewSnapshot snapshot = retained.snapshot;
+        boolean isSuperseded = supersededIds.contains(retained.id);
         retained.isNarrowed = true;
+        if (isSuperseded) {
+            reclaimableSnapshots.addSnapshot(snapshot);
+        }
         boolean maySpill = !moveTestsBySpeculativeId.containsKey(retained.id) && !movedPagingIds.contains(retained.id);
-        runtime.foregroundWorkers().submit(() -> retained.snapshot.narrowToRange(maySpill), isOpen -> {
-            if (!isOpen) {
-                releaseSnapshot(retained.id);
-            }
-        });
+        runtime.foregroundWorkers()
+                .submit(
+                        () -> isSuperseded ? snapshot.narrowToRange(false) : narrowWithPriority(snapshot, maySpill),
+                        isOpen -> {
+                            if (!isOpen) {
+                                releaseSnapshot(retained.id);
+                            }
+                        });
+    }
+
+    /** Runs on a worker, and returns whether {@code snapshot} is open. */
+    private boolean narrowWithPriority(ViewSnapshot snapshot, boolean maySpill) {
+        if (snapshot.tryNarrowInMemory()) {
+            return true;
+        }
+        if (!snapshot.isClosed()) {
+            reclaimableSnapshots.closeSnapshots();
+        }
+        return snapshot.narrowToRange(maySpill);
     }
 
     private int countPagingSnapshots() {

@@ -32,6 +32,7 @@ public final class ViewGate {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final MoveHistory moveHistory = new MoveHistory();
+    private final ReclaimableSnapshots reclaimableSnapshots = new ReclaimableSnapshots();
 
     public ViewGate(int shardCount) {
         this.shardCount = shardCount;
@@ -72,6 +73,10 @@ public final class ViewGate {
     /** Returns whether this node has given up any segment of the view range since {@link #getCloseCount} returned {@code oldCloseCount}. */
     boolean hasBuildStartedSince(int viewId, int viewRange, long oldCloseCount) {
         return buildCloseCountsByViewId.getOrDefault(viewId, Map.of()).getOrDefault(viewRange, 0L) > oldCloseCount;
+    }
+
+    ReclaimableSnapshots getReclaimableSnapshots() {
+        return reclaimableSnapshots;
     }
 
     public MoveHistory getMoveHistory() {

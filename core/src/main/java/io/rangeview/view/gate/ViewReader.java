@@ -120,7 +120,7 @@ public final class ViewReader {
         this.store = store;
         this.gate = gate;
         this.control = control;
-        this.retainedSnapshots = new RetainedSnapshots(runtime);
+        this.retainedSnapshots = new RetainedSnapshots(runtime, gate.getReclaimableSnapshots());
         gate.addListener(() -> {
             if (hasWaitingReads) {
                 loop.execute(this::resumeWaitingReads);

@@ -24,7 +24,7 @@ public final class ViewSnapshot {
     private final @Nullable ProbeStamp proof;
     private final long closeCount;
     private boolean isNarrowed;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     /** Reads the visible rows of a snapshot, or returns null if it must not be used any more. */
     @FunctionalInterface
@@ -86,14 +86,25 @@ public final class ViewSnapshot {
 
     /** Without {@code maySpill}, closes the snapshot if the store has no memory for it. Returns whether it is open. */
     synchronized boolean narrowToRange(boolean maySpill) {
-        if (!isClosed) {
-            isNarrowed = true;
-            var rangesByFamily = Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys));
-            if (!snapshot.tryRetainRanges(rangesByFamily) && !(maySpill && snapshot.trySpillRanges(rangesByFamily))) {
-                close();
-            }
+        if (!isClosed && !tryNarrowInMemory() && !(maySpill && snapshot.trySpillRanges(getRangesByFamily()))) {
+            close();
         }
         return !isClosed;
+    }
+
+    /** Returns false if the snapshot is closed, or if the store has no memory for it. Then it stays open. */
+    synchronized boolean tryNarrowInMemory() {
+        isNarrowed = true;
+        return !isClosed && snapshot.tryRetainRanges(getRangesByFamily());
+    }
+
+    /** Never blocks. */
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    private Map<Family, List<KeyRange>> getRangesByFamily() {
+        return Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys));
     }
 
     synchronized void close() {

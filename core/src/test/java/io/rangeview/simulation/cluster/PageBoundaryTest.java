@@ -210,12 +210,31 @@ final class PageBoundaryTest {
 
     /** A simulated snapshot pins obsolete memory at the next sweep, as a real one does after a flush. */
     @Test
-    @ExpectedFailure(message = "start again from the first page")
     void repeatedRequestForAPageSucceedsAfterAFlushAndACrossing() {
         readFirstPage(1, false, SnapshotRetention.PAGE_END);
         readSecondPage(SnapshotRetention.PAGE_START);
         coordinator.callNode(node -> node.getDatabase().releaseSnapshots(firstPage.snapshotIds()));
         cluster.runFor(Duration.ofSeconds(1));
+
+        writeRow(0, 0, 100);
+
+        assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(3, 4, 5);
+    }
+
+    @Test
+    @ExpectedFailure(message = "start again from the first page")
+    void repeatedRequestForAPageSucceedsAfterManyOtherPagesAndACrossing() {
+        maxStalenessMillis = Duration.ofMinutes(1).toMillis();
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        ReadResult repeatedPage = firstPage;
+        for (int pageCount = 0; pageCount < 1100; pageCount++) {
+            readSecondPage(SnapshotRetention.PAGE_START);
+            coordinator.callNode(node -> node.getDatabase().releaseSnapshots(firstPage.snapshotIds()));
+            firstPage = readRows(
+                    request.withRowLimit(PAGE_SIZE).withSnapshots(SnapshotRetention.IF_KEYS_REMAIN, List.of()));
+            readRows(request.withSnapshots(SnapshotRetention.PAGE_END, firstPage.snapshotIds()));
+        }
+        firstPage = repeatedPage;
 
         writeRow(0, 0, 100);
 

@@ -108,6 +108,35 @@ final class RetainedSnapshotMemoryTest {
         }
     }
 
+    /** The store has memory for two of the three retired write buffers. */
+    @Test
+    void unfinishedReadTakesTheMemoryOfAnsweredPages(@TempDir Path directory) {
+        Simulator simulator = new Simulator(1);
+        RetainedSnapshots retainedSnapshots = createRetainedSnapshots(simulator);
+        try (RocksStores stores = RocksStores.open(directory, 128 << 20)) {
+            Store store = stores.getViewStore();
+            KeyRange keys = new KeyRange(new byte[] {0}, new byte[] {ROW_COUNT});
+            List<SnapshotId> ids = new ArrayList<>();
+            for (boolean isAnswered : List.of(true, true, false)) {
+                assertThat(ids).allMatch(id -> retainedSnapshots.renewSnapshot(id) != null);
+                writeRows(store, ROW_COUNT);
+                ids.add(retainedSnapshots.retainSnapshot(
+                        0, new ViewSnapshot(store.openSnapshot(), keys, (_, _, _, _) -> null)));
+                retainedSnapshots.retainBetweenPages(ids.getLast(), Long.MAX_VALUE, false, () -> true);
+                if (isAnswered) {
+                    retainedSnapshots.releaseOrSupersede(ids.getLast());
+                }
+                store.flush();
+                writeRows(store, 1);
+                store.flush();
+                simulator.runFor(Duration.ofSeconds(1));
+            }
+
+            assertThat(ids.stream().filter(id -> retainedSnapshots.renewSnapshot(id) != null))
+                    .containsExactly(ids.getLast());
+        }
+    }
+
     @Test
     void limitsTheNumberOfSmallSpilledSnapshots(@TempDir Path directory) {
         try (RocksStores stores = RocksStores.open(directory, 128 << 20)) {
@@ -146,7 +175,7 @@ final class RetainedSnapshotMemoryTest {
     private static RetainedSnapshots createRetainedSnapshots(Simulator simulator) {
         SimulatedProcess process = new SimulatedProcess(
                 new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1);
-        return new RetainedSnapshots(process.getShard(0));
+        return new RetainedSnapshots(process.getShard(0), new ReclaimableSnapshots());
     }
 
     private static void writeRows(Store store, int rowCount) {
