@@ -6,7 +6,7 @@ A model that had not written these changes read each one, and restored the check
 
 | Check | Verdict | Evidence |
 | --- | --- | --- |
-| Chaos skipped "repair found the damaged rows" if any range of a timed-out node moved | **Narrowed.** It applies while one damaged range stays. A repair cannot find rows that were deleted with their replica | The skip hid [a bug](unreported-peer-drift.md). A node that was kept down lost all its replicas, and the check was skipped. The case in which some stay has not run |
+| Chaos skipped "repair found the damaged rows" if any range of a timed-out node moved | **Narrowed.** It applies while one damaged range stays. A repair cannot find rows that were deleted with their replica. The ranges are listed before the repair: listing them after it, as at first, also exempted a replica that moved after its scan | The skip hid [a bug](unreported-peer-drift.md). A node that was kept down lost all its replicas, and the check was skipped. The case in which some stay has not run |
 | `bench-shapes` accepts "is below timestamp" for a superseded write | **The old check was wrong.** The [write order](../docs/cql.md#write-order) specifies that refusal, because a long delay looks like a clock that went back. The row must still hold the later value | With the old check, a cold cluster refused a write that was 6.4 s older than the stored one. With the present check, all 15 shapes passed |
 | `scripts/test-migration` retries refused writes | **The old check was wrong.** The procedure says to retry. A write that fails 100 times still fails the run | |
 | It deleted a partition after a timeout | **Restored.** It retries with the same timestamp and then assigns only the lists, as the procedure says. It also discards 1% of the responses | Against Cassandra 5.0.9 with 8,000 rows, all three scenarios passed with both kinds of timestamp. The first runs failed: the Python driver's repeated append timed out 100 times, as designed. The procedure now says when to stop |

@@ -114,9 +114,10 @@ final class RoundRunner {
             }
             return;
         }
+        // A damaged replica that is stable when the repair starts must be reported, even if it moves later.
+        diskFaults.excludeMovedRanges();
         JobStatus repair = repairs.runRepair();
         timeline.recordEvent(JobReports.describeDrift(repair));
-        diskFaults.excludeMovedRanges();
         // During a restore, the damaged rows may be replaced before any scan reads them.
         if (diskFaults.hasDamagedRows() && activity != Activity.RESTORE) {
             boolean isFound = isDriftReported || Repairs.hasDrift(repair);
