@@ -14,7 +14,11 @@ Any other cause than these fails the run (`OperatorStalls`):
 | --- | --- |
 | `confirm-disks` | A node is lost, and a crash, pause, partition or lost channel is within 4 s of that |
 | `recover-range` | Two replicas are lost |
-| `recover-range --keep` | Drift and one of those outages in the same run |
+| `recover-range --keep` | Drift in that range, and one of those outages in the same run. Once for each range |
+
+At first, drift in any range sufficed, any number of times. An independent model tester (CQL) noticed that this hid a false wait between intact replicas.
+`RangeDrift` now requires damaged base rows in the range, or a delta chain of it that differs on a node with an injected skip (`RangeDriftTest`). It compares chains as they are written, because
+a trimmed change log no longer shows the difference. Drift still counts after its repair.
 
 The rule does not check that the outage hit a replica of the waiting range. `ChainMismatchTest`, which 38a7835 deleted, is back with the same assertions.
 

@@ -70,7 +70,7 @@ public final class JobRunner {
         phasesByJobId.entrySet().removeIf(entry -> suspendIfEnded(metadata.findJob(entry.getKey()), entry.getValue()));
         for (Job job : metadata.jobs()) {
             boolean isRunnable = job.state() == JobState.RUNNING
-                    && metadata.jobs().stream().noneMatch(other -> other.suspendsJob(job))
+                    && metadata.jobs().stream().noneMatch(other -> other.suspendsJob(job, metadata.jobs()))
                     && (!job.getKind().hasDriver() || metadataService.getLeaderId() == runtime.nodeId())
                     && !metadata.ranges().isEmpty();
             if (isRunnable && !job.isPhaseFinishedBy(runtime.nodeId())) {

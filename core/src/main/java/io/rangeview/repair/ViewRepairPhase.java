@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.Job;
-import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.cluster.job.JobState;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.schema.Table;
 import io.rangeview.view.gate.GateStatus;
@@ -222,8 +220,7 @@ public final class ViewRepairPhase implements RepairPhase {
     private boolean isClosedByPausedJob(ViewRangeId id, ClusterMetadata current) {
         return getGateStatus(id).condition() == GateStatus.Condition.BUILDING
                 && current.jobs().stream()
-                        .anyMatch(job -> job.state() == JobState.PAUSED
-                                && (job.getKind() == JobKind.BUILD || job.getKind() == JobKind.REBUILD)
+                        .anyMatch(job -> job.isPausedBuildOrRebuild()
                                 && job.specification().containsView(id.viewId()));
     }
 

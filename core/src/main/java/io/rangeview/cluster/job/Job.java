@@ -1,6 +1,7 @@
 package io.rangeview.cluster.job;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a replica of a range during a {@code REPAIR}, its progress is marked unfinished again, so that it scans that range.
  *
  * @param isAutomatic the cluster started it by itself: the periodic {@code REPAIR}, or a {@code REBUILD} after base
- *     drift. Nodes suspend it while an operator's {@code REPAIR} runs
+ *     drift. An operator's {@code REPAIR} may suspend it ({@link #suspendsJob})
  * @param progress the latest report of each node in the current phase, by node id
  * @param startedAtMillis Unix time of submission
  * @param endedAtMillis Unix time, or 0 until the state is terminal
@@ -66,15 +67,24 @@ public record Job(
         return isOperatorRepair() && !specification.isDryRun() && specification.viewId() == JobSpecification.ALL_VIEWS;
     }
 
-    /** Views may answer wrongly until an automatic rebuild ends, so it yields only to a repair that is about to replace it. */
-    public boolean suspendsJob(Job other) {
+    /**
+     * Views may answer wrongly until an automatic rebuild ends, so it yields only to a repair that is about to replace it. An automatic
+     * repair does not yield while {@code jobs} has a paused build or rebuild, for which this job may wait without a limit.
+     */
+    public boolean suspendsJob(Job other, List<Job> jobs) {
         if (state != JobState.RUNNING || !isOperatorRepair() || !other.isAutomatic) {
             return false;
         }
-        return !other.isAutomaticRebuild()
-                || (coversRebuilds()
-                        && phase == 0
-                        && other.specification.getRanges().stream().allMatch(specification::containsRange));
+        if (!other.isAutomaticRebuild()) {
+            return jobs.stream().noneMatch(Job::isPausedBuildOrRebuild);
+        }
+        return coversRebuilds()
+                && phase == 0
+                && other.specification.getRanges().stream().allMatch(specification::containsRange);
+    }
+
+    public boolean isPausedBuildOrRebuild() {
+        return state == JobState.PAUSED && (getKind() == JobKind.BUILD || getKind() == JobKind.REBUILD);
     }
 
     private boolean isOperatorRepair() {

@@ -153,6 +153,7 @@ final class Machine {
     /** Makes the node skip its next write, unless it ends first. */
     void skipWrite() {
         isSkipInjected = true;
+        cluster.getRangeDrift().startComparingChains();
         callNode(startedNode -> startedNode.getFaultInjector().skipWrites(1));
     }
 
@@ -225,7 +226,10 @@ final class Machine {
 
     private void installDisk(SimulatedDisk newDisk) {
         disk = newDisk;
-        disk.getBaseStore().setWriteListener(writes -> cluster.getProofChecker().recordBaseWrites(this, writes));
+        disk.getBaseStore().setWriteListener(writes -> {
+            cluster.getProofChecker().recordBaseWrites(this, writes);
+            cluster.getRangeDrift().recordBaseWrites(this, writes);
+        });
     }
 
     private MetadataOptions createMetadataOptions(ClusterShape shape) {

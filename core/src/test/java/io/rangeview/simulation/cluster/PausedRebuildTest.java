@@ -46,6 +46,23 @@ final class PausedRebuildTest {
 
     @Test
     void finishesPeriodicRepairsWhileAFirstBuildIsPaused() {
+        assertPeriodicRepairsFinish(createClusterWithPausedBuild());
+    }
+
+    @ParameterizedTest(name = "view id {0}")
+    @ValueSource(ints = {TestRange.VIEW_ID, JobSpecification.ALL_VIEWS})
+    void finishesPeriodicRepairsWhileARepairWaitsForAPausedBuild(int viewId) {
+        ScriptedCluster repairing = createClusterWithPausedBuild();
+        var command = new MetadataCommand.StartJob(new JobSpecification(JobKind.REPAIR, viewId, 0, 0, false));
+        repairing.callNode(0, node -> node.getMetadataService().submit(command));
+
+        assertPeriodicRepairsFinish(repairing);
+
+        assertThat(listJobs(repairing.getMachine(0), JobKind.REPAIR, JobState.RUNNING))
+                .anyMatch(job -> !job.isAutomatic());
+    }
+
+    private static ScriptedCluster createClusterWithPausedBuild() {
         ScriptedCluster repairing = new ScriptedCluster(1, Duration.ofSeconds(10), List.of(TABLE));
         for (int stop = 0; stop < ROW_COUNT; stop++) {
             repairing.write(TABLE, TestRange.ROUTE, List.of(TestRange.update(stop, DEPOT, "north")));
@@ -57,6 +74,11 @@ final class PausedRebuildTest {
                 listJobs(machine, JobKind.BUILD, JobState.RUNNING).getFirst().id();
         repairing.callNode(
                 0, node -> node.getMetadataService().submit(new MetadataCommand.SetJobState(buildId, JobState.PAUSED)));
+        return repairing;
+    }
+
+    private static void assertPeriodicRepairsFinish(ScriptedCluster repairing) {
+        Machine machine = repairing.getMachine(0);
         int initialCount = listJobs(machine, JobKind.REPAIR, JobState.DONE).size();
 
         repairing.runFor(Duration.ofMinutes(1));

@@ -115,6 +115,7 @@ final class RangeRecovery {
                 "range " + range + " waits for an intact copy, and its undamaged serving replicas are " + servingIds;
         cluster.logEvent(description);
         cluster.getOperatorStalls().recordStall(OperatorStalls.Kind.RECOVER_RANGE_KEEP, description);
+        cluster.getRangeDrift().recordOverride(range, description);
         if (servingIds.isEmpty()) {
             throw new AssertionError(description);
         }

@@ -31,6 +31,8 @@ final class ReplicaFaults {
         this.simulator = cluster.getSimulator();
         this.operator = new Operator(cluster);
         this.backups = new DiskBackups(cluster);
+        // A lagging replica may skip a write that the others applied before the fault.
+        cluster.getRangeDrift().startComparingChains();
     }
 
     void addNode() {
@@ -148,7 +150,11 @@ final class ReplicaFaults {
             cluster.markDamaged();
             SimulatedDisk disk = machine.getDisk();
             int rowCount = simulator.getRandom().nextInt(1, 4);
-            DriftInjector.injectDrift(disk.getBaseStore(), disk.getViewStore(), metadata, table, kind, rowCount);
+            List<Integer> ranges =
+                    DriftInjector.damageRows(disk.getBaseStore(), disk.getViewStore(), metadata, table, kind, rowCount);
+            if (!table.isView()) {
+                cluster.getRangeDrift().recordDamagedBaseRows(ranges);
+            }
             disk.getBaseStore().flush();
             disk.getViewStore().flush();
             machine.start();

@@ -35,6 +35,7 @@ final class SimulatedCluster {
     private final Map<Integer, Long> dropNanosByTableId = new TreeMap<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final ProofChecker proofChecker;
+    private final RangeDrift rangeDrift;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
     private double workerPressure;
@@ -61,6 +62,7 @@ final class SimulatedCluster {
         this.operatorStalls = new OperatorStalls(simulator);
         this.shape = shape;
         this.logOptions = logOptions;
+        this.rangeDrift = new RangeDrift(new RangeLayout(shape.identity().rangeCount()));
         this.proofChecker =
                 new ProofChecker(this, new RangeLayout(shape.identity().rangeCount()));
         for (int index = 0; index < shape.identity().initialNodeCount(); index++) {
@@ -165,6 +167,10 @@ final class SimulatedCluster {
 
     Map<String, Long> getEventCounts() {
         return eventCounts;
+    }
+
+    RangeDrift getRangeDrift() {
+        return rangeDrift;
     }
 
     ProofChecker getProofChecker() {
