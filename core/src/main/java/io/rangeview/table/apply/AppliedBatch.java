@@ -26,6 +26,15 @@ public record AppliedBatch(
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
     public static final long MAX_DELTA_BYTES = 16 << 20;
 
+    /** Returns the size of the deltas and of the rows of failed conditions. */
+    public long countResultBytes() {
+        long byteCount = deltaBytes;
+        for (WriteOutcome outcome : outcomes) {
+            byteCount += outcome.countRowBytes();
+        }
+        return byteCount;
+    }
+
     /** Returns this batch without its deltas if they exceed {@code maxBytes}. Its {@link #deltaBytes} then make the feeds catch up. */
     public AppliedBatch limitDeltas(long maxBytes) {
         return deltaBytes <= Math.min(maxBytes, MAX_DELTA_BYTES)

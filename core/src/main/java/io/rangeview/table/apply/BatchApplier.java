@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * writes, deltas and outcomes, however their entries are divided into batches. It blocks on the disk.
  */
 public final class BatchApplier {
-    /** The store writes and view deltas after which a batch takes no further entry. */
+    /** The store writes, view deltas and rows of failed conditions after which a batch takes no further entry. */
     private static final long MAX_OUTPUT_BYTES = 4 << 20;
 
     /** A batch is one change log record, which a reader decodes whole. One entry may still exceed this. */
@@ -46,6 +46,7 @@ public final class BatchApplier {
     private long nextExpirySeconds;
 
     private long postponedSweepIndex;
+    private long outcomeRowBytes;
 
     public BatchApplier(StoreReader store, RangeState state, FaultInjector faults, Counters counters) {
         this(store, state, faults, counters, () -> {});
@@ -87,7 +88,7 @@ public final class BatchApplier {
         for (Entry entry : entries) {
             changes.add(applyEntry(entry));
             rowCount += changes.getLast().rowChanges().size();
-            long outputBytes = recorder.getDeltaBytes() + buffer.getWrites().getByteCount();
+            long outputBytes = recorder.getDeltaBytes() + buffer.getWrites().getByteCount() + outcomeRowBytes;
             if (outputBytes >= MAX_OUTPUT_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
                 break;
             }
@@ -126,6 +127,7 @@ public final class BatchApplier {
                 entry.type() == EntryType.COMMAND ? applyCommand(decodeCommand(entry), entry.index()) : null;
         if (outcome != null) {
             outcomes.add(outcome);
+            outcomeRowBytes += outcome.countRowBytes();
         }
         EntryChanges changes = writeApplier.finishEntry(EntryChanges.create(
                 entry.index(),

@@ -48,6 +48,10 @@ public record WriteOutcome(
         return currentRows == null ? Reply.DONE : new Reply.Success(currentRows);
     }
 
+    public int countRowBytes() {
+        return currentRows == null ? 0 : currentRows.rows().length;
+    }
+
     /** Returns the outcome that a retry gets. */
     WriteOutcome toRetained() {
         if (currentRows == null || currentRows.rows().length <= MAX_RETAINED_ROW_BYTES) {

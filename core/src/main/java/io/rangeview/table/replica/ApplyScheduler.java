@@ -76,7 +76,7 @@ final class ApplyScheduler {
 
     private record Work(BaseReplica replica, RangeSchema schema, List<Entry> entries) {}
 
-    /** The batches of a task's first works, the time that each took, and the bytes of their rows and view deltas. */
+    /** The batches of a task's first works, the time that each took, and the bytes of their rows, view deltas and outcomes. */
     private record TaskResult(List<CheckedRead<AppliedBatch>> batches, List<Long> durationsNanos, long byteCount) {}
 
     ApplyScheduler(
@@ -188,12 +188,12 @@ final class ApplyScheduler {
         WriteSet writes = new WriteSet();
         List<CheckedRead<AppliedBatch>> batches = new ArrayList<>(works.size());
         List<Long> durationsNanos = new ArrayList<>(works.size());
-        long deltaBytes = 0;
+        long resultBytes = 0;
         long deadlineNanos = runtime.getNowNanos() + MAX_TASK_NANOS;
         BooleanSupplier isTimeUp = () -> permit.isAcquired() || runtime.getNowNanos() - deadlineNanos >= 0;
         while (batches.isEmpty()
                 || (batches.size() < works.size()
-                        && deltaBytes + writes.getByteCount() < MAX_TASK_BYTES
+                        && resultBytes + writes.getByteCount() < MAX_TASK_BYTES
                         && !isTimeUp.getAsBoolean())) {
             Work work = works.get(batches.size());
             long startNanos = runtime.getNowNanos();
@@ -203,10 +203,10 @@ final class ApplyScheduler {
                     .limitDeltas(maxRunningBytes));
             batches.add(batch);
             durationsNanos.add(runtime.getNowNanos() - startNanos);
-            deltaBytes += batch.value() == null ? 0 : batch.value().deltaBytes();
+            resultBytes += batch.value() == null ? 0 : batch.value().countResultBytes();
         }
         store.write(writes);
-        return new TaskResult(batches, durationsNanos, writes.getByteCount() + deltaBytes);
+        return new TaskResult(batches, durationsNanos, writes.getByteCount() + resultBytes);
     }
 
     private void prefetchRows(List<Work> works) {

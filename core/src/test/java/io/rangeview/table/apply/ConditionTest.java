@@ -28,6 +28,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,19 @@ final class ConditionTest {
         assertThat(range.range.apply(command).getFirst().failure().getKind())
                 .isEqualTo(RequestException.Kind.UNAVAILABLE);
         assertThat(range.readRows(NOTE)).containsExactly("null");
+    }
+
+    @Test
+    void batchEndsOnceItsFailedConditionsHaveFourMebibytesOfRows() {
+        range.write(assignText(1, NOTE, "x".repeat(1 << 20)));
+        PartitionWrite update =
+                createUpdate(isDepot("north")).withConditions(new Conditions(List.of(isDepot("north")), List.of(NOTE)));
+        byte[][] commands = new byte[32][];
+        Arrays.setAll(commands, _ -> range.encodeWrite(range.createWriteId(), WriteKind.CONDITIONAL, update));
+
+        assertThat(range.range.apply(commands).size())
+                .as("outcomes of one batch")
+                .isEqualTo(4);
     }
 
     @Test
