@@ -38,6 +38,16 @@ final class StatementStateMemoryTest {
     }
 
     @Test
+    void countsTheOperandsOfFilters() {
+        fixture.executeQuery("ALTER TABLE photos ADD (width int, height int)");
+
+        assertOnlyExcessReadsAreRefused(
+                "SELECT id FROM photos WHERE depot = 0x01 AND width IN ? AND height IN ? ALLOW FILTERING",
+                encodeIds(10_000),
+                encodeIds(10_000));
+    }
+
+    @Test
     void countsTheKeysOfEveryBucket() {
         fixture.executeQuery("CREATE MATERIALIZED VIEW by_label AS SELECT * FROM photos WHERE label IS NOT NULL"
                 + " PRIMARY KEY (label, depot, id) WITH buckets = 64");

@@ -25,17 +25,23 @@ final class RowProcessor {
     private byte[] partitionKey;
     private long partitionRowCount;
     private long skippedRowCount;
+    private long filterBytes;
     private @Nullable Group openGroup;
 
     RowProcessor(CompiledSelect select, Scope scope, PartitionProgress progress, RowOutput output) {
         this.select = select;
         this.scope = scope;
         this.output = output;
-        this.filter = RowFilter.bindFilters(select.restrictions.filters(), scope);
+        this.filter =
+                RowFilter.bindFilters(select.restrictions.filters(), scope, byteCount -> filterBytes += byteCount);
         this.partitionLimit = select.isDistinct ? 1 : select.partitionLimit.evaluateLimit(scope);
         this.tracksPartitions = select.limitsPartitions() || select.grouping.kind() == Grouping.Kind.KEY_PREFIX;
         this.partitionKey = progress.partitionKey();
         this.partitionRowCount = progress.rowCount();
+    }
+
+    long getFilterBytes() {
+        return filterBytes;
     }
 
     /** Takes the next row. Returns false, and ignores the row, if the output is full or due before it. */

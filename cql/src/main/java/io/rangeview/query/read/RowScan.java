@@ -29,6 +29,9 @@ final class RowScan {
         ScanMemory memory = new ScanMemory(source.execution().resultMemory());
         ViewDefinition view = select.table.view();
         memory.addKeyRanges(ranges, view == null ? 1 : view.bucketCount());
+        if (processor != null) {
+            memory.addFilterBytes(processor.getFilterBytes());
+        }
         try {
             return startScan(ranges, start, memory).whenComplete((_, _) -> memory.releaseBytes());
         } catch (RuntimeException failure) {

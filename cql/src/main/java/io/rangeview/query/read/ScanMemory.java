@@ -30,6 +30,12 @@ final class ScanMemory {
         checkLimit();
     }
 
+    /** Counts the decoded operands of the scan's filters, which can take several times the size of the request. */
+    void addFilterBytes(long byteCount) {
+        reservation.addBytes(byteCount);
+        checkLimit();
+    }
+
     /** Takes the current size of the open group. The greatest size stays counted. With {@code isAdmitted}, it is not refused. */
     void setGroupBytes(long byteCount, boolean isAdmitted) {
         if (byteCount > groupBytes) {
@@ -50,7 +56,7 @@ final class ScanMemory {
             releaseBytes();
             throw new QueryException(
                     QueryException.Kind.OVERLOADED,
-                    "the node has no memory left for the large keys or aggregated values of a read");
+                    "the node has no memory left for the large keys, filters or aggregated values of a read");
         }
     }
 }

@@ -13,6 +13,7 @@ import io.rangeview.schema.Operator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +23,8 @@ import java.util.function.Predicate;
  * @param alternatives the right side
  */
 public record RowFilter(List<Term> values, Operator operator, Equality alternatives) {
+    private static final int OPERAND_OVERHEAD_BYTES = 64;
+
     /** {@code rowCompiler} reads columns, and {@code compiler} does not. */
     static RowFilter compileRelation(Relation relation, TermCompiler compiler, TermCompiler rowCompiler) {
         Operator operator = relation.operator();
@@ -37,10 +40,15 @@ public record RowFilter(List<Term> values, Operator operator, Equality alternati
         return new RowFilter(values, operator, Equality.compileRelation(relation, operandColumns, compiler));
     }
 
-    /** Evaluates the right sides with the variables of {@code scope}, and returns a test of all {@code filters}. */
-    public static Predicate<Scope> bindFilters(List<RowFilter> filters, Scope scope) {
-        List<Predicate<Scope>> tests =
-                filters.stream().map(filter -> filter.bindOperands(scope)).toList();
+    /**
+     * Evaluates the right sides with the variables of {@code scope}, and returns a test of all {@code filters}.
+     *
+     * @param memoryCounter gets the estimated bytes of each operand that the test retains
+     */
+    public static Predicate<Scope> bindFilters(List<RowFilter> filters, Scope scope, LongConsumer memoryCounter) {
+        List<Predicate<Scope>> tests = filters.stream()
+                .map(filter -> filter.bindOperands(scope, memoryCounter))
+                .toList();
         return row -> {
             for (Predicate<Scope> test : tests) {
                 if (!test.test(row)) {
@@ -60,8 +68,10 @@ public record RowFilter(List<Term> values, Operator operator, Equality alternati
         return isElement ? "value(" + columnName + ")" : columnName;
     }
 
-    private Predicate<Scope> bindOperands(Scope scope) {
+    private Predicate<Scope> bindOperands(Scope scope, LongConsumer memoryCounter) {
         List<List<byte[]>> operands = alternatives.evaluateTuples(scope);
+        operands.forEach(
+                tuple -> tuple.forEach(value -> memoryCounter.accept((long) OPERAND_OVERHEAD_BYTES + value.length)));
         if (operator.isNullTest() || operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
             ColumnFilter filter = new ColumnFilter(
                     0,
