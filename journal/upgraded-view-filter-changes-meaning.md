@@ -10,13 +10,13 @@ arithmetic and of [`round`](round-saturates.md) changed the value of that text.
 
 ## Fix
 
-None in code. The view keeps the rows that it had, and the upgrade steps say to create it again. Evaluating the text anew
-would change the rows of a view unasked.
+Where a term no longer gives the stored value, `DESCRIBE` and `system_schema.views`, which `export` reads, print that value, as in `blobasdouble(0x4069000000000000)`.
+Evaluating the text anew would change the rows of a view unasked.
 
 ## Test
 
-None: it needs a view that 0.2.0 has created.
+`ViewFilterTest.describesTheStoredValueOfATermThatNowHasAnother`.
 
 ## Cost
 
-Until then, `DESCRIBE`, and the base table scan of `export`, use the new meaning.
+Each such read compiles the filters of the views that have operands.

@@ -2,6 +2,7 @@ package io.rangeview.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.schema.Table;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -122,6 +123,48 @@ class ViewFilterTest {
         fixture.executeQuery("INSERT INTO stops (id, day, stop, driver) VALUES (1, 1, 1, 5) USING TTL 10");
 
         assertThat(fixture.database.getViewDeltaCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            dock = 1 AND driver < 200 | dock = 1 AND driver < abs(269)
+            driver > 7                | driver > abs(1) / 0
+            driver IN (1, 2)          | driver IN (1, abs(3))
+            (day, stop) > (1, 2)      | (day, stop) > (1, abs(3))
+            (stop) IN ((1), (2))      | (stop) IN ((1), (abs(3)))
+            tags CONTAINS 2           | tags CONTAINS abs(3)
+            price < 200               | price < log10(500) * 100
+            sizes = {'a': [{width: 2}], 'b': []} | sizes = {'a': [{width: abs(3)}], 'b': []}
+            """)
+    void describesTheStoredValueOfATermThatNowHasAnother(String storedFilter, String storedText) {
+        fixture.executeQuery("ALTER TABLE stops ADD (price double, sizes frozen<map<text, list<size>>>)");
+        createView(storedFilter);
+        Table view = fixture.getTable("filtered");
+        Table oldView = view.withView(view.view().withFilters(view.view().filters(), storedText));
+        fixture.waitForResult(fixture.database.changeSchema(
+                schema -> schema.withTables(List.of(fixture.getTable("stops"), oldView))));
+        String statement = describeView();
+
+        fixture.executeQuery("DROP MATERIALIZED VIEW filtered");
+        fixture.executeQuery(statement);
+
+        assertThat(fixture.getTable("filtered").view().filters())
+                .isEqualTo(view.view().filters());
+    }
+
+    @Test
+    void describesTheOriginalTextAfterAFieldWasAdded() {
+        fixture.executeQuery("ALTER TABLE stops ADD box frozen<size>");
+        createView("box = {width: 2}");
+        fixture.executeQuery("ALTER TYPE size ADD depth int");
+
+        assertThat(describeView()).contains("box = {width: 2}");
+    }
+
+    private String describeView() {
+        return (String) fixture.selectRows("DESCRIBE MATERIALIZED VIEW filtered")
+                .getFirst()
+                .getLast();
     }
 
     @Test

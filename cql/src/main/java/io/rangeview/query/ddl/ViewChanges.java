@@ -7,8 +7,6 @@ import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Property;
 import io.rangeview.query.parse.Relation;
 import io.rangeview.query.parse.SchemaStatement;
-import io.rangeview.query.parse.Statement;
-import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.restriction.ViewFilterCompiler;
@@ -78,10 +76,7 @@ final class ViewChanges {
         if (view.filters().isEmpty()) {
             return view;
         }
-        String query = "SELECT * FROM k.t WHERE " + view.whereClause();
-        Statement.Select select =
-                (Statement.Select) StatementParser.parseStatement(query, null).statement();
-        List<Relation> relations = new ArrayList<>(select.relations());
+        List<Relation> relations = ViewFilterText.parseRelations(view);
         relations.replaceAll(relation -> {
             List<String> names = new ArrayList<>(relation.columnNames());
             Collections.replaceAll(names, oldName, newName);

@@ -4,6 +4,7 @@ import static io.rangeview.schema.Names.formatName;
 
 import io.rangeview.query.ddl.KeyspaceChanges;
 import io.rangeview.query.ddl.TableOptions;
+import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
@@ -47,7 +48,9 @@ final class CreateStatements {
         return "CREATE MATERIALIZED VIEW " + formatQualifiedName(view.keyspace(), view.name()) + " AS"
                 + INDENT + "SELECT " + (definition.includesAllColumns() ? "*" : formatNames(view.getColumns()))
                 + INDENT + "FROM " + formatQualifiedName(baseTable.keyspace(), baseTable.name())
-                + (definition.filters().isEmpty() ? "" : INDENT + "WHERE " + definition.whereClause())
+                + (definition.filters().isEmpty()
+                        ? ""
+                        : INDENT + "WHERE " + ViewFilterText.formatStoredFilters(definition, schema))
                 + INDENT + formatPrimaryKey(view)
                 + formatOptions(view, INDENT) + ";";
     }

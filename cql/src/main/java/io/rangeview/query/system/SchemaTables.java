@@ -5,6 +5,7 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.ddl.RecordedOption;
 import io.rangeview.query.ddl.TableOptions;
+import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
@@ -178,7 +179,7 @@ final class SchemaTables {
                         .putText(TableOptions.MAX_STALENESS, TableOptions.formatMaxStaleness(view))
                         .putInt(TableOptions.BUCKETS, view.bucketCount())
                         .putText(TableOptions.LARGE_CELLS, TableOptions.formatLargeCells(view))
-                        .putText("where_clause", view.whereClause()));
+                        .putText("where_clause", ViewFilterText.formatStoredFilters(view, schema)));
             }
         }
         return rows;
