@@ -89,7 +89,7 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
     private CompletableFuture<?> finishBackup(Manifest manifest) {
         if (manifest.ranges().stream()
                 .anyMatch(image -> image.schemaVersion() != manifest.schema().version())) {
-            throw BackupException.createUnavailable("the schema changed while the snapshots were opened");
+            throw cutHistory.recordSchemaChange();
         }
         String name = Manifest.getFileName(driver.getOptions().backupName());
         return checkFiles(manifest, 0)

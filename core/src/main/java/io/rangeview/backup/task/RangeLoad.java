@@ -100,7 +100,7 @@ final class RangeLoad {
             int end = findEntryEnd(rows, start);
             byte[] firstKey = rows.get(start).key();
             int stagedTableId = Objects.requireNonNull(task.stagedTableIds().get(RowKeys.getTableId(firstKey)));
-            var content = new RestoredRows(
+            var content = RestoredRows.createWithCoveringDeletes(
                     stagedTableId, rows.subList(start, end), task.image().pendingDeletes());
             var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
             entries.add(new Entry(getRange(firstKey), write, end - start));

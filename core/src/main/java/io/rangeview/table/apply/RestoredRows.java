@@ -17,6 +17,22 @@ import java.util.List;
  * @param pendingDeletes from {@link RowRestorer#encodePendingDeletes}
  */
 public record RestoredRows(int stagedTableId, List<RowMutation> rows, byte[] pendingDeletes) implements Encodable {
+    /** Creates an entry's content with only those of {@code pendingDeletes} that cover one of {@code rows}. */
+    public static RestoredRows createWithCoveringDeletes(
+            int stagedTableId, List<RowMutation> rows, byte[] pendingDeletes) {
+        List<PendingDelete.Remainder> deletes = new RestoredRows(stagedTableId, rows, pendingDeletes)
+                .decodePendingDeletes().stream()
+                        .filter(delete ->
+                                rows.stream().anyMatch(row -> delete.keys().contains(row.key())))
+                        .toList();
+        return new RestoredRows(
+                stagedTableId,
+                rows,
+                new ByteWriter()
+                        .writeList(deletes, PendingDelete.Remainder::writeTo)
+                        .toByteArray());
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(stagedTableId).writeList(rows, RowMutation::writeTo).writeBytes(pendingDeletes);
