@@ -21,4 +21,4 @@ gives a view of that name a lower bound is committed, but gets `WriteTimeout`, a
 
 An independent model tester (clocks) then saw in the code that a decrease from 8 s or less waited for no node. Every decrease is now recorded.
 `OldViewKeyTest.boundBelowTheDefaultIsNotAcknowledgedWhileAnIsolatedNodeServesOldRows` shows it. While a node is down, such a statement now gets `WriteTimeout` for
-about 10 s. Dropping a view with a bound of up to 8 s still records nothing.
+about 10 s. [Drops](recreated-view-with-lower-staleness.md) followed.

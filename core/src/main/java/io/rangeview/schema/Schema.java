@@ -318,9 +318,9 @@ public final class Schema {
         return newDecreases;
     }
 
-    /** @param newMillis 0 for a dropped view, which counts as the default */
+    /** @param newMillis 0 for a dropped view, whose name a view with any bound may take */
     private static boolean isBoundLowered(Table oldTable, long newMillis) {
-        return getMaxStalenessMillis(oldTable) > (newMillis == 0 ? DEFAULT_MAX_STALENESS_MILLIS : newMillis);
+        return getMaxStalenessMillis(oldTable) > newMillis;
     }
 
     /** Returns 0 for a base table. */

@@ -100,6 +100,29 @@ final class OldViewKeyTest {
                 .isEmpty();
     }
 
+    @Test
+    void recreationWithALowerBoundWaitsForAnIsolatedNode() {
+        assertThatThrownBy(() -> recreateViewWithoutReader(1000)).hasMessageContaining("former max_staleness of 8 s");
+    }
+
+    @Test
+    void recreationWithTheSameBoundWaitsForNoNode() {
+        assertThat(recreateViewWithoutReader(8000)).isTrue();
+    }
+
+    private boolean recreateViewWithoutReader(long maxStalenessMillis) {
+        cluster.getCluster().getNetwork().isolate(reader.getAddress());
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.waitFor(cluster.call(
+                writer,
+                node -> node.getDatabase().changeSchema(schema -> schema.withTables(List.of(Shipments.TABLE)))));
+        Table view = DRIVER_VIEW.withView(DRIVER_VIEW.view().withMaxStalenessMillis(maxStalenessMillis));
+        return cluster.waitFor(cluster.call(
+                writer,
+                node -> node.getDatabase()
+                        .changeSchema(schema -> schema.withTable(view.withId(schema.nextTableId())))));
+    }
+
     private void moveRows() {
         cluster.runFor(Duration.ofSeconds(3));
         cluster.writeRows(writer, ROW_COUNT, NEW_DRIVER, 10);
