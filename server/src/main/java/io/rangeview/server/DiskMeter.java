@@ -12,6 +12,7 @@ final class DiskMeter {
     private final LongSupplier freeBytesSupplier;
     private volatile long latestFreeBytes;
     private volatile long salvageReserveBytes;
+    private volatile boolean areBuildsPaused;
 
     /** Blocks on the file system. */
     DiskMeter(Path dataDirectory) {
@@ -37,8 +38,13 @@ final class DiskMeter {
         return subtractReserve(measureFreeBytes());
     }
 
+    /** Takes the view store's {@link Store#measureFreeDiskBytes}. */
+    void recordViewFreeBytes(long freeBytes) {
+        areBuildsPaused = freeBytes < Store.DISK_RESERVE_BYTES;
+    }
+
     NodeStatus.ProcessState addDiskState(NodeStatus.ProcessState process) {
-        return process.withDiskState(salvageReserveBytes > 0, subtractReserve(latestFreeBytes) == 0);
+        return process.withDiskState(salvageReserveBytes > 0, areBuildsPaused || subtractReserve(latestFreeBytes) == 0);
     }
 
     private long subtractReserve(long freeBytes) {

@@ -100,6 +100,7 @@ final class NodeEnvironmentFactory {
     private DiskUsage measureDiskUsage(RocksStores stores) {
         long usedBytes =
                 stores.getBaseStore().getDiskBytes() + stores.getViewStore().getDiskBytes();
+        diskMeter.recordViewFreeBytes(stores.getViewStore().measureFreeDiskBytes());
         return new DiskUsage(diskMeter.measureUnreservedBytes(), usedBytes);
     }
 }

@@ -155,6 +155,11 @@ public final class BlobStore implements AutoCloseable {
         return database.getDiskBytes() + blobBytes;
     }
 
+    /** See {@link RocksStore#computeCompactionReserveBytes}. */
+    public long computeCompactionReserveBytes(long unflushedBytes) {
+        return database.computeCompactionReserveBytes(unflushedBytes);
+    }
+
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
     public void refreshStatistics() {
         database.refreshStatistics();

@@ -253,7 +253,8 @@ final class BufferedStore implements Store, AutoCloseable {
                 + (currentLayers.isPreviousDurable()
                         ? 0
                         : currentLayers.previous().getByteCount());
-        return Math.max(0, database.getDirectory().toFile().getUsableSpace() - unflushedBytes);
+        long reservedBytes = unflushedBytes + database.computeCompactionReserveBytes(unflushedBytes);
+        return Math.max(0, database.getDirectory().toFile().getUsableSpace() - reservedBytes);
     }
 
     @Override

@@ -141,6 +141,13 @@ public final class RocksOptions implements AutoCloseable {
         return Objects.requireNonNull(blockBytesByFamily.get(family));
     }
 
+    long getMaxCompactionReserveBytes() {
+        return switch (role) {
+            case BASE -> 0;
+            case VIEW -> ViewTuning.computeCompactionBytes(bufferBytes);
+        };
+    }
+
     long getBufferBytes() {
         return bufferBytes;
     }

@@ -70,6 +70,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private volatile boolean isCompactingAllFiles;
     private volatile Backlog compactionBacklog = Backlog.NONE;
     private volatile long diskBytes;
+    private volatile long tableFileBytes;
 
     /** Opens or creates the store, and takes over {@code options}. */
     public RocksStore(Path directory, RocksOptions options) {
@@ -198,6 +199,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return compactionBacklog;
     }
 
+    /** Returns the space to keep for a compaction's output, once {@code unflushedBytes} are in table files too. */
+    public long computeCompactionReserveBytes(long unflushedBytes) {
+        return Math.min(tableFileBytes + unflushedBytes, options.getMaxCompactionReserveBytes());
+    }
+
     public long getDiskBytes() {
         return diskBytes;
     }
@@ -205,8 +211,8 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}, and lets the {@link PackCollector} follow. */
     public void refreshStatistics() {
         compactionBacklog = use(this::readCompactionBacklog);
-        diskBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
-                + database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
+        tableFileBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
+        diskBytes = tableFileBytes + use(() -> database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
         use(() -> {
             packCollector.updateOptions(database, getHandle(Family.CHANGE_LOG));
             return true;
