@@ -19,3 +19,9 @@ columns, and only at its creation.
 ## Cost
 
 A node caches about 330 such statements on 1,000 columns.
+
+## `SELECT JSON` and batches
+
+Another independent model tester then exhausted the heap with 3,855 prepared `SELECT JSON *`, which counted as one column, and with one batch of 9,000 `INSERT JSON`.
+A `SELECT` now counts its selectors. A batch is refused once its distinct plans hold over 1,000,000 columns (`BatchTest.limitsTheColumnsOfDistinctJsonStatements`).
+A prepared batch still weighs at most 8 MiB for its columns.

@@ -16,7 +16,9 @@ import io.rangeview.query.term.ValueGenerator;
 import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.WritePlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, authorizes, plans and binds the statements of a {@code BATCH} message. Thread-safe. */
@@ -26,6 +28,8 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
         BatchPlan.checkStatementCount(batch.entries().size());
         List<BatchPlan.BoundWrite> writes = new ArrayList<>(batch.entries().size());
         long textLength = 0;
+        Set<WritePlan> countedPlans = new HashSet<>();
+        int columnCount = 0;
         for (BatchRequest.Entry entry : batch.entries()) {
             if (entry instanceof BatchRequest.TextEntry textEntry) {
                 textLength += textEntry.text().length();
@@ -37,6 +41,10 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
                     planWrite(cache.getUnprepared(text, client.keyspace(), !values.isEmpty()), null, client, metadata);
                 case BatchRequest.PreparedEntry prepared -> planPrepared(prepared.id(), client, metadata);
             };
+            if (plan.countColumns() > 0 && countedPlans.add(plan)) {
+                columnCount += plan.countColumns();
+                BatchPlan.checkColumnCount(columnCount);
+            }
             Scope scope = Scope.bindValues(
                     plan.getVariables(), QueryOptions.DEFAULT.withValues(entry.values()), generator, budget);
             writes.add(new BatchPlan.BoundWrite(plan, scope));

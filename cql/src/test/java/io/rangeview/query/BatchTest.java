@@ -15,6 +15,8 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.schema.Values;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +83,28 @@ class BatchTest {
 
         assertThat(exception.getId()).isEqualTo(id);
         assertThat(fixture.database.writes).isEmpty();
+    }
+
+    @Test
+    void limitsTheColumnsOfDistinctJsonStatements() {
+        String columns = IntStream.range(1, 125)
+                .mapToObj(index -> ", c" + index + " int")
+                .collect(Collectors.joining());
+        fixture.executeQuery("CREATE TABLE wide (id int PRIMARY KEY" + columns + ")");
+        List<String> texts = IntStream.rangeClosed(0, QueryLimits.MAX_BATCH_COLUMN_COUNT / 125)
+                .mapToObj("INSERT INTO wide JSON '{\"id\":1,\"c1\":%d}' DEFAULT UNSET;"::formatted)
+                .toList();
+        BatchRequest.Entry[] entries = texts.stream()
+                .map(text -> new BatchRequest.TextEntry(text, List.of()))
+                .toArray(BatchRequest.Entry[]::new);
+
+        assertRefused(() -> executeMessage(entries), QueryException.Kind.INVALID, "table columns");
+        fixture.assertInvalid("BEGIN BATCH " + String.join(" ", texts) + " APPLY BATCH", "table columns");
+
+        var preparedEntry = new BatchRequest.PreparedEntry(
+                fixture.prepareStatement(texts.getFirst()).id(), List.of());
+        executeMessage(Collections.nCopies(texts.size(), preparedEntry).toArray(BatchRequest.Entry[]::new));
+        assertThat(fixture.selectValues("SELECT c1 FROM wide")).containsExactly(0);
     }
 
     @Test

@@ -30,15 +30,20 @@ class PreparedStatementTest {
     private final QueryFixture fixture = new QueryFixture(CREATE_TABLE);
 
     @ParameterizedTest
-    @ValueSource(strings = {"JSON ?", "(id) VALUES (?) IF NOT EXISTS"})
-    void countsTheColumnsOfAWideTableTowardTheCacheLimit(String clause) {
+    @ValueSource(
+            strings = {
+                "INSERT INTO wide JSON ? USING TTL ",
+                "INSERT INTO wide (id) VALUES (?) IF NOT EXISTS USING TTL ",
+                "SELECT JSON * FROM wide WHERE id = "
+            })
+    void countsTheColumnsOfAWideTableTowardTheCacheLimit(String prefix) {
         String columns = IntStream.range(0, 1000)
                 .mapToObj(index -> ", c" + index + " int")
                 .collect(Collectors.joining());
         fixture.executeQuery("CREATE TABLE wide (id int PRIMARY KEY" + columns + ")");
 
         List<PreparedStatement> statements = IntStream.range(1, 600)
-                .mapToObj(ttl -> fixture.prepareStatement("INSERT INTO wide " + clause + " USING TTL " + ttl))
+                .mapToObj(number -> fixture.prepareStatement(prefix + number))
                 .toList();
 
         assertThat(statements)

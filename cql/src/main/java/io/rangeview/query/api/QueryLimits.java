@@ -52,6 +52,9 @@ public final class QueryLimits {
 
     public static final int MAX_BATCH_STATEMENT_COUNT = 10_000;
 
+    /** The plan of each conditional or JSON statement holds data for every column of its table. */
+    public static final int MAX_BATCH_COLUMN_COUNT = 1_000_000;
+
     /** The most lists that a write to several partitions changes by index. Each takes a read. */
     public static final int MAX_CHECKED_LIST_COUNT = 128;
 

@@ -45,4 +45,9 @@ public final class SelectPlan implements Plan {
     public List<ColumnSpecification> getResultColumns() {
         return select.selection.columns();
     }
+
+    @Override
+    public int countColumns() {
+        return select.selection.outputs().size();
+    }
 }

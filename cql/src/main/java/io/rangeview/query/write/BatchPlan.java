@@ -74,9 +74,12 @@ public final class BatchPlan implements Plan {
                 SchemaLookup.getTable(schema, batch.statements().getFirst().table()));
         UsingClause using = UsingClause.compileClause(batch.using(), compiler);
         List<CompiledWrite> writes = new ArrayList<>();
+        int columnCount = 0;
         for (WriteStatement statement : batch.statements()) {
             Table table = SchemaLookup.getTable(schema, statement.table());
             writes.add(WritePlanner.compileWrite(statement, schema, compiler.withTable(table)));
+            columnCount += writes.getLast().countColumns();
+            checkColumnCount(columnCount);
         }
         return new BatchPlan(batch.isLogged(), using, writes, compiler.getVariables());
     }
@@ -88,6 +91,14 @@ public final class BatchPlan implements Plan {
                 boundWrites.stream().map(write -> write.plan().getWrite()).toList();
         return new BatchPlan(isLogged, UsingClause.NONE, writes, List.of())
                 .sendWrites(execution, index -> boundWrites.get(index).scope());
+    }
+
+    /** Limits the sum of {@link Plan#countColumns} over the distinct plans of a batch. */
+    public static void checkColumnCount(int columnCount) {
+        QueryLimits.checkLimit(
+                "the sum of the table columns of a batch's conditional and JSON statements",
+                columnCount,
+                QueryLimits.MAX_BATCH_COLUMN_COUNT);
     }
 
     public static void checkStatementCount(int statementCount) {
