@@ -17,3 +17,11 @@ For the first 500 ms of its traffic, the age of a timestamp counts as delay, unl
 ## Cost
 
 If a clock is over 2 s slow, the first writes on a connection that has been idle for longer get `WriteTimeout` if their table was truncated or replaced within that offset.
+
+## Gaps
+
+Another independent model tester saw 62 to 83 of 100 rows return. One arrival interval that equalled that of its timestamps by chance confirmed the clock's offset.
+Only a timely request now ends those 500 ms (`firstRequestsStayLateIfAnArrivalIntervalEqualsThatOfTheirTimestamps`).
+
+Rows still return if the backlog takes over 500 ms to arrive (`firstRequestsStayLateIfTheirBacklogArrivesSlowly`, expected to fail), or a slow clock dates it before its connection.
+Wider bounds were not tried: they would time out more writes of clients with slow clocks.

@@ -38,6 +38,7 @@ final class ClientClock {
     private int unansweredCount;
     private boolean hasSingleClock;
     private boolean isOffsetConfirmed;
+    private boolean hasTimelyRequest;
     private long lastTimestampMicros;
     private long lastArrivalMicros;
     private long firstArrivalMicros = Long.MAX_VALUE;
@@ -71,6 +72,12 @@ final class ClientClock {
     /** Notes that the request that was just added belongs to no backlog. */
     void confirmOffset() {
         isOffsetConfirmed = true;
+        hasTimelyRequest = true;
+    }
+
+    /** Returns whether {@link #confirmOffset} was called. Unlike {@link #isOffsetConfirmed}, no backlog satisfies it by chance. */
+    boolean hasTimelyRequest() {
+        return hasTimelyRequest;
     }
 
     /** Returns false while all requests may be a backlog, whose delay {@link #estimateDelayMicros} would omit. */

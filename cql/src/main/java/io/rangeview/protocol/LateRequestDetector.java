@@ -70,7 +70,7 @@ final class LateRequestDetector {
             long connectionAgeMicros) {
         long pauseDelayMicros = Math.min(ageMicros, getPauseDelayMicros(monotonicMicros));
         // The first requests of a connection hide their common delay, which cannot exceed its age.
-        boolean mayHideDelay = !clientClock.isOffsetConfirmed()
+        boolean mayHideDelay = !clientClock.hasTimelyRequest()
                 && monotonicMicros - clientClock.getFirstArrivalMicros() < FIRST_BURST_MICROS
                 && ageMicros > ClusterClock.TOLERANCE_MICROS
                 && ageMicros <= connectionAgeMicros;

@@ -79,6 +79,45 @@ class LateRequestDetectorTest {
     }
 
     @Test
+    void firstRequestsStayLateIfAnArrivalIntervalEqualsThatOfTheirTimestamps() {
+        recordTicks(0, 31);
+        sendRequest(connection, 30, 20);
+        connection.addAnswer(10 * SECOND);
+        long timestampMicros = 10 * SECOND + 200;
+        long arrivalMicros = 30 * SECOND + 200;
+        connection.addRequest(timestampMicros, arrivalMicros);
+
+        LateRequestDetector.Arrival arrival =
+                detector.recordArrival(connection, timestampMicros, arrivalMicros, 20 * SECOND, arrivalMicros);
+
+        assertThat(detector.findIssueSchema(arrival, arrivalMicros).version()).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[schema of the delayed request]")
+    void firstRequestsStayLateIfTheirBacklogArrivesSlowly() {
+        recordTicks(0, 31);
+        sendRequest(connection, 30, 20);
+
+        assertThat(sendRequest(connection, 31, 21))
+                .as("schema of the delayed request")
+                .isNotEqualTo(NOT_LATE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[schema of the timely request]")
+    void sequentialRequestsAreTimelyWhileACorrectedClockStopsTheirTimestamps() {
+        recordTicks(0, 15);
+
+        for (int second = 10; second <= 15; second++) {
+            assertThat(sendRequest(connection, second, second - 40))
+                    .as("schema of the timely request")
+                    .isEqualTo(NOT_LATE);
+            connection.addAnswer(40 * SECOND);
+        }
+    }
+
+    @Test
     void requestBecomesLateAfterItsArrival() {
         recordTicks(0, 10);
         LateRequestDetector.Arrival arrival = recordArrival(connection, 10, 0);
