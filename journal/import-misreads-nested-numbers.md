@@ -23,3 +23,8 @@ whole map. It also missed the single quotes of CQL literals.
 ## Cost
 
 A collection with a string that resembles a fraction is parsed twice.
+
+## Keys without a comma
+
+Another independent model tester saw the keys `"1.000"` and `"1"` merge despite `--decimal-separator ,`. The file's notation now also applies if every point in a map's keys
+can separate thousands (`ValueParserTest.readsMapKeysByTheDecimalSeparator`). So that option also changes such keys in a map that was copied from an export.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueParser {
     private static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "Null", "\\N");
     private static final Set<DataType> FRACTION_TYPES = Set.of(DataTypes.DECIMAL, DataTypes.FLOAT, DataTypes.DOUBLE);
+    private static final Pattern THOUSANDS_POINTS = Pattern.compile("[+-]?[1-9]\\d{0,2}(?:\\.\\d{3})++");
     private static final int MAX_NULL_TEXT_LENGTH = 16;
 
     private final JsonFactory jsonFactory = JsonFactory.builder()
@@ -101,8 +103,8 @@ public final class ValueParser {
     }
 
     /** A key is a string even in an export, but that has no comma, and no point in an integer. */
-    private byte[] parseMapKey(String text, DataType type, boolean hasKeyWithComma) {
-        boolean usesNotation = ValueTypes.isNumber(type) && (hasKeyWithComma || !FRACTION_TYPES.contains(type));
+    private byte[] parseMapKey(String text, DataType type, boolean mayHaveDecimalComma) {
+        boolean usesNotation = ValueTypes.isNumber(type) && (mayHaveDecimalComma || !FRACTION_TYPES.contains(type));
         return usesNotation ? parseByNotation(text, type) : nestedScalars.parseScalar(text, type);
     }
 
@@ -189,13 +191,16 @@ public final class ValueParser {
             parser.nextToken();
             valuesByKey.put(key, requireElement(readJson(parser, type.getValueType())));
         }
-        boolean hasKeyWithComma = valuesByKey.keySet().stream().anyMatch(key -> key.contains(","));
+        boolean mayHaveDecimalComma = valuesByKey.keySet().stream().anyMatch(key -> key.contains(","))
+                || valuesByKey.keySet().stream()
+                        .allMatch(key -> !key.contains(".")
+                                || THOUSANDS_POINTS.matcher(key).matches());
         List<byte[]> keysAndValues = new ArrayList<>();
         valuesByKey.forEach((key, value) -> {
             keysAndValues.add(requireElement(
                     ValueTypes.isComposite(keyType)
                             ? keys.parseComposite(key, keyType)
-                            : keys.parseMapKey(key, keyType, hasKeyWithComma)));
+                            : keys.parseMapKey(key, keyType, mayHaveDecimalComma)));
             keysAndValues.add(value);
         });
         return Values.encodeMap(keysAndValues);

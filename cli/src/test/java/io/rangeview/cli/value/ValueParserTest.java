@@ -293,6 +293,11 @@ class ValueParserTest {
 
         assertThat(convertText(commaParser, "{\"1.250\":1,\"1,25\":2}", decimalMap))
                 .isEqualTo("{\"1250\":1,\"1.25\":2}");
+        assertThat(convertText(commaParser, "{\"1.000\":1,\"1\":2}", decimalMap))
+                .isEqualTo("{\"1000\":1,\"1\":2}");
+        assertThat(convertText(commaParser, "{\"1.125\":1,\"1.5\":2}", decimalMap))
+                .isEqualTo("{\"1.125\":1,\"1.5\":2}");
+        assertThat(convertText(parser, "{\"1.125\":1}", decimalMap)).isEqualTo("{\"1.125\":1}");
         assertThat(convertText(commaParser, "{\"1,500\":1}", decimalMap)).isEqualTo("{\"1.500\":1}");
         assertThat(convertText(commaParser, "{\"2.000\":1}", DataTypes.mapOf(DataTypes.INT, DataTypes.INT)))
                 .isEqualTo("{\"2000\":1}");
