@@ -115,3 +115,17 @@ So the product can hide a storage error from clients, and we searched the node l
 
 4,000 seeds from 6,000,000 on f94ad14 gave no wrong answer, but [two never recovered](simulation.md): `mixed` 6001085 and `drift` 6002630, both with `ledger`.
 1,500 seeds from 7,000,000 on df984c4 had no failure.
+
+## Release 0.3.0
+
+All ran on one machine that other tests kept busy, at load averages of up to 170 on 32 cores.
+
+| Build | Run | Result |
+| --- | --- | --- |
+| 01c6af7 | History checker | Failed: expired values from a change that was undone, and one row on two pages |
+| 858c329a | Chaos, seeds 770202 and 330802, 20 rounds each | Passed |
+| deddec2f | `scripts/simulate --first-seed 7000000 --count 1500` | Passed. No range needed `--keep`. A paging client has changed every trace, so seeds 6001085 and 6002630 no longer replay their stalls |
+| deddec2f | History checker, seed 664848, 600 s | As in [guarantees.md](../docs/guarantees.md#how-they-are-checked) |
+| 541b59d8 | `chaos --seed 880301 --shards 2 --rounds 10` | Passed |
+| 541b59d8 | `drill failover --rounds 6`, at 15,398 writes/s | Failed during the first two returns: 200,253 writes were `Overloaded`, and one took 4.5 s |
+| 541b59d8 and 0.2.0 | `drill failover --rounds 2 --rate 15400`, side by side | Both failed the first round: 513,000 failed requests against 178,000. In the second, 541b59d8 had a write of 1.6 s. Not repeated on an idle machine |
