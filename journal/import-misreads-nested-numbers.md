@@ -26,5 +26,5 @@ A collection with a string that resembles a fraction is parsed twice.
 
 ## Keys without a comma
 
-Another independent model tester saw the keys `"1.000"` and `"1"` merge despite `--decimal-separator ,`. The file's notation now also applies if every point in a map's keys
-can separate thousands (`ValueParserTest.readsMapKeysByTheDecimalSeparator`). So that option also changes such keys in a map that was copied from an export.
+Another independent model tester saw the keys `"1.000"` and `"1"` merge despite `--decimal-separator ,`. Reading them by the file's notation was wrong: that tester then saw the exported key
+`1.125` become 1125. Such a map is now rejected (`ValueParserTest.readsMapKeysByTheDecimalSeparator`).

@@ -20,6 +20,7 @@ import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -103,8 +104,8 @@ public final class ValueParser {
     }
 
     /** A key is a string even in an export, but that has no comma, and no point in an integer. */
-    private byte[] parseMapKey(String text, DataType type, boolean mayHaveDecimalComma) {
-        boolean usesNotation = ValueTypes.isNumber(type) && (mayHaveDecimalComma || !FRACTION_TYPES.contains(type));
+    private byte[] parseMapKey(String text, DataType type, boolean hasKeyWithComma) {
+        boolean usesNotation = ValueTypes.isNumber(type) && (hasKeyWithComma || !FRACTION_TYPES.contains(type));
         return usesNotation ? parseByNotation(text, type) : nestedScalars.parseScalar(text, type);
     }
 
@@ -191,19 +192,34 @@ public final class ValueParser {
             parser.nextToken();
             valuesByKey.put(key, requireElement(readJson(parser, type.getValueType())));
         }
-        boolean mayHaveDecimalComma = valuesByKey.keySet().stream().anyMatch(key -> key.contains(","))
-                || valuesByKey.keySet().stream()
-                        .allMatch(key -> !key.contains(".")
-                                || THOUSANDS_POINTS.matcher(key).matches());
+        boolean hasKeyWithComma = valuesByKey.keySet().stream().anyMatch(key -> key.contains(","));
+        if (!hasKeyWithComma && FRACTION_TYPES.contains(keyType)) {
+            keys.checkKeysAreUnambiguous(valuesByKey.keySet(), keyType);
+        }
         List<byte[]> keysAndValues = new ArrayList<>();
         valuesByKey.forEach((key, value) -> {
             keysAndValues.add(requireElement(
                     ValueTypes.isComposite(keyType)
                             ? keys.parseComposite(key, keyType)
-                            : keys.parseMapKey(key, keyType, mayHaveDecimalComma)));
+                            : keys.parseMapKey(key, keyType, hasKeyWithComma)));
             keysAndValues.add(value);
         });
         return Values.encodeMap(keysAndValues);
+    }
+
+    /** The key {@code 1.125} is a fraction in an export, and 1125 beside a decimal comma. */
+    private void checkKeysAreUnambiguous(Set<String> keys, DataType type) {
+        List<String> keysWithPoint =
+                keys.stream().filter(key -> key.contains(".")).toList();
+        if (!keysWithPoint.stream().allMatch(THOUSANDS_POINTS.asMatchPredicate())) {
+            return;
+        }
+        for (String key : keysWithPoint) {
+            if (!Arrays.equals(parseByNotation(key, type), nestedScalars.parseScalar(key, type))) {
+                throw new IllegalArgumentException("the map key " + key
+                        + " is ambiguous beside a decimal comma; remove the point, or append 0 to a fraction");
+            }
+        }
     }
 
     private byte[] readTuple(JsonParser parser, TupleType type) throws IOException {

@@ -293,8 +293,8 @@ class ValueParserTest {
 
         assertThat(convertText(commaParser, "{\"1.250\":1,\"1,25\":2}", decimalMap))
                 .isEqualTo("{\"1250\":1,\"1.25\":2}");
-        assertThat(convertText(commaParser, "{\"1.000\":1,\"1\":2}", decimalMap))
-                .isEqualTo("{\"1000\":1,\"1\":2}");
+        assertThatThrownBy(() -> commaParser.parseText("{\"1.000\":1,\"1\":2}", decimalMap))
+                .hasMessageContaining("map key 1.000 is ambiguous");
         assertThat(convertText(commaParser, "{\"1.125\":1,\"1.5\":2}", decimalMap))
                 .isEqualTo("{\"1.125\":1,\"1.5\":2}");
         assertThat(convertText(parser, "{\"1.125\":1}", decimalMap)).isEqualTo("{\"1.125\":1}");
