@@ -24,4 +24,5 @@ A node caches about 330 such statements on 1,000 columns.
 
 Another independent model tester then exhausted the heap with 3,855 prepared `SELECT JSON *`, which counted as one column, and with one batch of 9,000 `INSERT JSON`.
 A `SELECT` now counts its selectors. A batch is refused once its distinct plans hold over 1,000,000 columns (`BatchTest.limitsTheColumnsOfDistinctJsonStatements`).
-A prepared batch still weighs at most 8 MiB for its columns.
+Four prepared batches below that limit still exhausted the heap, because their weight is capped. A statement above the cap, 87,381 columns, can no longer be prepared.
+Both limits refuse some batches that had fitted.

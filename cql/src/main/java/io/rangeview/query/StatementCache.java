@@ -3,6 +3,7 @@ package io.rangeview.query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.StatementParser;
 import io.rangeview.query.plan.Plan;
@@ -72,6 +73,10 @@ final class StatementCache {
 
     /** Stores a statement without a password. */
     void addPrepared(UUID textHash, CachedStatement statement) {
+        QueryLimits.checkLimit(
+                "the number of table columns in the plan of a prepared statement",
+                statement.getColumnCount(),
+                (int) MAX_PREPARED_BYTES / 4 / BYTES_PER_RESULT_COLUMN);
         addEntry(preparedStatements, textHash, statement);
     }
 

@@ -100,6 +100,10 @@ class BatchTest {
 
         assertRefused(() -> executeMessage(entries), QueryException.Kind.INVALID, "table columns");
         fixture.assertInvalid("BEGIN BATCH " + String.join(" ", texts) + " APPLY BATCH", "table columns");
+        assertRefused(
+                () -> fixture.prepareStatement("BEGIN BATCH " + texts.getFirst().repeat(700) + " APPLY BATCH"),
+                QueryException.Kind.INVALID,
+                "plan of a prepared statement");
 
         var preparedEntry = new BatchRequest.PreparedEntry(
                 fixture.prepareStatement(texts.getFirst()).id(), List.of());
