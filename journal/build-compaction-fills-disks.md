@@ -12,4 +12,9 @@
 
 **Cost.** A build that would have fitted can now wait. `status` then also says that the node copies no range, although base rows are copied down to 64 MiB.
 
-**What remains.** A compaction of deeper levels can be larger. The base store has no such reserve: a running compaction would count twice, which only pauses a build, but would fail a restore.
+**What remains.** A compaction of deeper levels can be larger.
+
+## Restores
+
+The same tester saw all nodes exit 75 to 90 s after a restore had failed at the reserve, with the error of a compaction. The base store now has the reserve too, and that restore
+is refused before it loads rows. So are some that would have fitted, and the output of a running compaction counts twice. The build above pauses with 151 MiB free.

@@ -59,6 +59,6 @@ public interface Store extends StoreReader {
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
 
-    /** Returns the free space of the store's volume, less the writes that it has yet to flush and, in a view store, the output of a compaction. */
+    /** Returns the free space of the store's volume, less the writes that it has yet to flush and the output of a compaction. */
     long measureFreeDiskBytes();
 }

@@ -14,7 +14,7 @@ record DiskSpaceCheck(TaskEnvironment environment, Steps steps) {
             if (freeBytes - rowBytes < Store.DISK_RESERVE_BYTES) {
                 throw BackupException.createInvalid("the restore needs at least " + (rowBytes >> 20)
                         + " MiB of disk space and a reserve of " + (Store.DISK_RESERVE_BYTES >> 20) + " MiB, but "
-                        + (freeBytes >> 20) + " MiB are free");
+                        + (freeBytes >> 20) + " MiB are free beside the space for a compaction");
             }
         });
     }
@@ -25,7 +25,7 @@ record DiskSpaceCheck(TaskEnvironment environment, Steps steps) {
             if (freeBytes < Store.DISK_RESERVE_BYTES) {
                 throw BackupException.createInvalid(
                         "the restored rows do not fit: the free disk space fell below the reserve of "
-                                + (Store.DISK_RESERVE_BYTES >> 20) + " MiB");
+                                + (Store.DISK_RESERVE_BYTES >> 20) + " MiB and the space for a compaction");
             }
             return steps.awaitDelay(SAMPLE_INTERVAL_NANOS);
         }));

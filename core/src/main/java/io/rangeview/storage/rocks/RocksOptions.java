@@ -141,11 +141,9 @@ public final class RocksOptions implements AutoCloseable {
         return Objects.requireNonNull(blockBytesByFamily.get(family));
     }
 
+    /** Returns the size of a full level 0 and base level, of at most 8 buffers each, which one compaction rewrites. */
     long getMaxCompactionReserveBytes() {
-        return switch (role) {
-            case BASE -> 0;
-            case VIEW -> ViewTuning.computeCompactionBytes(bufferBytes);
-        };
+        return 16 * bufferBytes;
     }
 
     long getBufferBytes() {

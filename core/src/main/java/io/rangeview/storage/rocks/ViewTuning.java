@@ -17,11 +17,6 @@ final class ViewTuning {
 
     private ViewTuning() {}
 
-    /** Returns the size of a full level 0 and base level, which one compaction rewrites. */
-    static long computeCompactionBytes(long bufferBytes) {
-        return 2 * bufferBytes * COMPACTION_FILE_COUNT;
-    }
-
     static void tuneRows(Options options, BlockBasedTableConfig table, long bufferBytes, NativeObjects nativeObjects) {
         table.setBlockSize(16 << 10);
         options.setLevel0FileNumCompactionTrigger(COMPACTION_FILE_COUNT)
