@@ -81,6 +81,31 @@ final class SaturatedNodeTest {
         assertThat(failureCount).as("failed writes").isZero();
     }
 
+    @Test
+    @ExpectedFailure(message = "[failed writes]")
+    void writesSucceedWhileAColdNodeReturns() {
+        ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR / 5);
+        Machine returningMachine = cluster.getMachine(2);
+        returningMachine.crash();
+        writeSteadily(cluster, 2);
+        assertThat(failureCount).as("failures during the outage").isZero();
+
+        returningMachine.start();
+        returningMachine.getProcess().getProcessor().setCostFactor(COST_FACTOR);
+        writeSteadily(cluster, 2);
+
+        assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    /** Sends 1,000 writes a second for 5 s, through the first {@code machineCount} machines. */
+    private void writeSteadily(ShipmentCluster cluster, int machineCount) {
+        for (int id = 0; id < 5000; id++) {
+            countFailure(cluster.startWrite(
+                    cluster.getMachine(id % machineCount), id % 500, List.of(createUpsert(0, writeCount++, 500))));
+            cluster.runFor(Duration.ofMillis(1));
+        }
+    }
+
     private static ShipmentCluster createCluster(int seed, int rangeCount, int costFactor) {
         ShipmentCluster cluster = new ShipmentCluster(seed, 3, rangeCount);
         cluster.createView(DRIVER_VIEW);
