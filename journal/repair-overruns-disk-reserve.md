@@ -7,3 +7,5 @@
 **Cause,** from the code only. `ReplicaHost.sumSnapshotBytes` counts one shard's running transfers, and `DiskMeter` ignores unflushed chunks.
 
 **Not fixed.** No fix was tried, and it has no test yet. It probably needs one reservation for the node, from staging until the installation is flushed.
+
+A simulated test with two snapshots did not show it: one shard and two behaved alike at each amount of free space, which is a constant there.
