@@ -6,6 +6,7 @@
 
 **Cause,** from the code only. `ReplicaHost.sumSnapshotBytes` counts one shard's running transfers, and `DiskMeter` ignores unflushed chunks.
 
-**Not fixed.** No fix was tried, and it has no test yet. It probably needs one reservation for the node, from staging until the installation is flushed.
+**Not fixed.** No fix was tried. It probably needs one reservation for the node, from staging until the installation is flushed.
 
-A simulated test with two snapshots did not show it: one shard and two behaved alike at each amount of free space, which is a constant there.
+A simulated test with two snapshots did not show it: one shard and two behaved alike at each amount of free space, which was a constant there.
+`ConcurrentSnapshotsTest` subtracts each write from it, and is expected to fail. It covers the shards, but not the unflushed chunks.
