@@ -4,6 +4,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.Store;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Measures the data directory's volume, and keeps the result for threads that must not block. Thread-safe. */
@@ -43,8 +44,10 @@ final class DiskMeter {
         areBuildsPaused = freeBytes < Store.DISK_RESERVE_BYTES;
     }
 
-    NodeStatus.ProcessState addDiskState(NodeStatus.ProcessState process) {
-        return process.withDiskState(salvageReserveBytes > 0, areBuildsPaused || subtractReserve(latestFreeBytes) == 0);
+    NodeStatus.ProcessState addDiskState(NodeStatus.ProcessState process, List<NodeStatus.View> views) {
+        boolean isBuildWaiting = areBuildsPaused
+                && views.stream().anyMatch(view -> view.readableRanges().size() < view.heldRangeCount());
+        return process.withDiskState(salvageReserveBytes > 0, isBuildWaiting || subtractReserve(latestFreeBytes) == 0);
     }
 
     private long subtractReserve(long freeBytes) {

@@ -188,8 +188,8 @@ final class NodeInstance {
         Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () -> node.getLocalStatus()
                 .thenCombine(
                         processState,
-                        (status, process) ->
-                                status.withProcess(diskMeter.addDiskState(process), diskMeter.getLatestFreeBytes()))
+                        (status, process) -> status.withProcess(
+                                diskMeter.addDiskState(process, status.views()), diskMeter.getLatestFreeBytes()))
                 .thenApply(status -> status.withRefusalCounts(refusalCounts));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(),
