@@ -7,6 +7,7 @@ import io.rangeview.server.directory.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,9 @@ public final class NodeSupervisor {
     private final NodeConfiguration configuration;
     private final CompletableFuture<StopReason> externalStop = new CompletableFuture<>();
 
+    /** Nothing may reference an earlier instance, which holds the write buffers and caches of a whole node. */
+    private volatile @Nullable NodeInstance currentInstance;
+
     public NodeSupervisor(NodeConfiguration configuration) {
         this.configuration = configuration;
     }
@@ -49,11 +53,26 @@ public final class NodeSupervisor {
     /** Makes {@link #runNode} hand over leadership and return. Thread-safe. */
     public void requestStop() {
         externalStop.complete(new StopReason.Requested());
+        forwardExternalStop();
     }
 
     /** Stops the node after an exception on a thread that the runtime does not own. Thread-safe. */
     public void reportFailure(Throwable failure) {
         externalStop.complete(StopReason.classifyFailure(failure));
+        forwardExternalStop();
+    }
+
+    @Nullable
+    NodeInstance findCurrentInstance() {
+        return currentInstance;
+    }
+
+    /** Called after each change of {@link #externalStop} or {@link #currentInstance}, so that no instance misses the stop. */
+    private void forwardExternalStop() {
+        NodeInstance instance = findCurrentInstance();
+        if (instance != null && externalStop.isDone()) {
+            instance.requestStop(externalStop.join());
+        }
     }
 
     private StopReason runInstances(ClusterIdentity identity, DataDirectory directory) {
@@ -61,7 +80,8 @@ public final class NodeSupervisor {
         while (true) {
             long startNanos = System.nanoTime();
             NodeInstance instance = new NodeInstance(configuration, identity, directory);
-            externalStop.thenAccept(instance::requestStop);
+            currentInstance = instance;
+            forwardExternalStop();
             StopReason reason = instance.runUntilStopped();
             if (!(reason instanceof StopReason.UntrustedData || reason instanceof StopReason.DamagedStore)) {
                 return reason;

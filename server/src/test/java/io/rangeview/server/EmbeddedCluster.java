@@ -98,8 +98,12 @@ final class EmbeddedCluster implements AutoCloseable {
         nodesByNumber.put(number, new RunningNode(supervisor, exitCode));
     }
 
+    NodeSupervisor getSupervisor(int number) {
+        return nodesByNumber.get(number).supervisor();
+    }
+
     int stopNode(int number) {
-        nodesByNumber.get(number).supervisor().requestStop();
+        getSupervisor(number).requestStop();
         return awaitExit(number);
     }
 

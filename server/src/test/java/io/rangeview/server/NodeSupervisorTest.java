@@ -9,6 +9,7 @@ import io.rangeview.admin.BlockedPeers;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,18 +70,28 @@ class NodeSupervisorTest {
     @Test
     void removalsInItsAbsenceDoNotCountTowardTheExitForABadDisk() throws InterruptedException {
         cluster = EmbeddedCluster.startCluster(root, 4, Map.of("fault_injection", true));
-        List<String> others = List.of(cluster.getAddress(1), cluster.getAddress(2), cluster.getAddress(3));
 
         for (int removalCount = 0; removalCount <= NodeSupervisor.MAX_SHORT_RUN_COUNT; removalCount++) {
-            cluster.getClient(4).setBlockedPeers(new BlockedPeers(others, others));
-            cluster.waitUntil(() -> !listMembers().stream().allMatch(NodeSummary::live));
-            cluster.getClient(1).removeNode(cluster.getAddress(4));
-            cluster.waitUntil(() -> listMembers().size() == 3);
-            cluster.getClient(4).setBlockedPeers(BlockedPeers.NONE);
-            cluster.waitUntil(() -> listMembers().size() == 4);
-            cluster.waitUntilHealthy();
+            removeFourthNodeAndAwaitRejoin();
         }
 
+        assertThat(cluster.stopNode(4)).isEqualTo(NodeSupervisor.EXIT_STOPPED);
+    }
+
+    @Test
+    void rejoinedNodeRetainsNothingOfItsPreviousInstance() throws InterruptedException {
+        cluster = EmbeddedCluster.startCluster(root, 4, Map.of("fault_injection", true));
+        // Every event loop references its instance, so a retained part of the node would keep this reachable too.
+        WeakReference<NodeInstance> previousInstance =
+                new WeakReference<>(cluster.getSupervisor(4).findCurrentInstance());
+        assertThat(previousInstance.get()).isNotNull();
+
+        removeFourthNodeAndAwaitRejoin();
+
+        cluster.waitUntil(() -> {
+            System.gc();
+            return previousInstance.refersTo(null);
+        });
         assertThat(cluster.stopNode(4)).isEqualTo(NodeSupervisor.EXIT_STOPPED);
     }
 
@@ -123,6 +134,17 @@ class NodeSupervisorTest {
         assertThatThrownBy(() -> cluster.openSession("wrong"))
                 .isInstanceOf(AllNodesFailedException.class)
                 .hasMessageContaining("Authentication");
+    }
+
+    private void removeFourthNodeAndAwaitRejoin() throws InterruptedException {
+        List<String> others = List.of(cluster.getAddress(1), cluster.getAddress(2), cluster.getAddress(3));
+        cluster.getClient(4).setBlockedPeers(new BlockedPeers(others, others));
+        cluster.waitUntil(() -> !listMembers().stream().allMatch(NodeSummary::live));
+        cluster.getClient(1).removeNode(cluster.getAddress(4));
+        cluster.waitUntil(() -> listMembers().size() == 3);
+        cluster.getClient(4).setBlockedPeers(BlockedPeers.NONE);
+        cluster.waitUntil(() -> listMembers().size() == 4);
+        cluster.waitUntilHealthy();
     }
 
     private List<NodeSummary> listMembers() {
