@@ -8,14 +8,14 @@ The check for rounding ignored trailing zeros.
 
 ## Fix
 
-They count for a `float`. For a `double` this is open: JavaScript prints large numbers that way, so a refusal would fail its
-files.
+They count. At first they did so only for a `float`, because JavaScript prints a large `double` with trailing zeros. Accepting that
+spelling beside the exact one still merges two integers, and rejecting only real collisions needs all keys in memory.
 
 ## Test
 
 `ValueParserTest.rejectsAnIntegerThatAFloatingPointKeyWouldRound`.
-`rejectsAnIntegerWithTrailingZerosThatADoubleKeyWouldRound` is expected to fail.
+`rejectsAnIntegerWithTrailingZerosThatADoubleKeyWouldRound` covers `double`.
 
 ## Cost
 
-A `float` key such as 10000000000000 needs `.0` to be rounded.
+A `float` key such as 10000000000000 needs `.0` to be rounded, as do most `double` keys above 2^54 that JavaScript has printed without an exponent.

@@ -13,10 +13,17 @@ was always skipped.
 A title that names two columns and all keys, and has lines below it, refuses the file. In a list of one column, the name is
 skipped only if the first line has it too. With `--columns`, each skipped line is reported.
 
+Another model tester (CQL) showed that a first file was still skipped if it had only the key, another separator or no header. `TitleCheck` now
+tries each separator, and parses the titles as rows.
+
+Rows with only text in at most half of their fields are still skipped, as is a single key. No rule can tell them from titles: a spreadsheet saves
+the title `Depots` and a row with the key `Depots` as the same line. Refusing both would refuse every title above a text key.
+
 ## Test
 
-`RowSourceTest.refusesAShortFileAboveOneWithMoreColumns` and `keepsAValueThatEqualsTheOnlyColumnName`.
+`RowSourceTest.refusesAShortFileAboveOneWithMoreColumns` and `keepsAValueThatEqualsTheOnlyColumnName`; `refusesRowsAboveTheHeader` and
+`skipsTitlesThatResembleAHeaderOrARow`. `CsvHeaderTest.refusesASparseRowOfTextAboveTheHeader` is expected to fail.
 
 ## Cost
 
-None.
+A title that is also a valid row must be removed from the file.

@@ -14,6 +14,7 @@ import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.cli.value.ValueTypes;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.CqlFormatter;
 import io.rangeview.query.parse.Expression;
@@ -127,7 +128,7 @@ final class BaseScanFilter {
         List<byte[]> operands = evaluateOperands(session, operandType, listOperands(relation));
         // No row matches an empty list, and a table that was empty has none that the export must include.
         Operator operator = operands.isEmpty() ? Operator.IN : relation.operator();
-        return new BoundFilter(columns, new ColumnFilter(0, ValueNormalizer.convertType(type), operator, operands));
+        return new BoundFilter(columns, new ColumnFilter(0, ValueTypes.convertType(type), operator, operands));
     }
 
     /** Returns no values if the base table is empty. The query needs that table, whose keyspace defines the user types. */

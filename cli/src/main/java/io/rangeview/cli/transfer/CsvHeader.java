@@ -5,6 +5,7 @@ import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.NameMatcher;
+import io.rangeview.cli.value.ValueParser;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integer> columnIndexes, boolean isPadded) {
     static final int SAMPLE_LENGTH = 1 << 19;
 
-    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_TITLE_RECORDS = 30;
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
@@ -44,7 +45,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
                 ? findHeaderRecord(sample, separators, matcher)
                 : createHeader(findSeparator(sample, separators, options), 0, givenFields, matcher);
         header.checkColumns(table, options, sample);
-        header.checkTitles(table, sample, matcher);
+        new TitleCheck(header, table, new ValueParser(options.notation())).checkTitles(sample);
         return header;
     }
 
@@ -86,7 +87,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
         return best.getValue().getFirst();
     }
 
-    private static List<CsvRecord> readFirstRecords(String sample, char separator) {
+    static List<CsvRecord> readFirstRecords(String sample, char separator) {
         List<CsvRecord> records = new ArrayList<>();
         Iterator<CsvRecord> iterator = CsvRecords.readRecords(new StringReader(sample), separator, false);
         try {
@@ -99,7 +100,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
         return records;
     }
 
-    private static CsvHeader createHeader(char separator, long lineNumber, List<Field> fields, NameMatcher matcher) {
+    static CsvHeader createHeader(char separator, long lineNumber, List<Field> fields, NameMatcher matcher) {
         List<String> names = fields.stream().map(Field::text).toList();
         List<Integer> columnIndexes = names.stream()
                 .map(name -> matcher.findIndex(TextFormulas.decodeText(name)))
@@ -143,7 +144,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
                         && SEPARATORS.stream().anyMatch(other -> field.text().indexOf(other) >= 0));
     }
 
-    private long countMatches() {
+    long countMatches() {
         return columnIndexes.stream().filter(index -> index >= 0).distinct().count();
     }
 
@@ -171,25 +172,12 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
         }
     }
 
-    private List<TableColumn> listMissingKeys(TableLayout table) {
+    List<TableColumn> listMissingKeys(TableLayout table) {
         return IntStream.range(0, table.columns().size())
                 .filter(index -> !columnIndexes.contains(index))
                 .mapToObj(table.columns()::get)
                 .filter(TableColumn::isKey)
                 .toList();
-    }
-
-    /** Refuses titles that are a concatenated file with fewer columns. One name alone may be a real title. */
-    private void checkTitles(TableLayout table, String sample, NameMatcher matcher) {
-        for (CsvRecord record : readFirstRecords(sample, separator)) {
-            CsvHeader title = createHeader(separator, record.lineNumber(), record.fields(), matcher);
-            if (title.lineNumber < lineNumber - 1
-                    && title.countMatches() > 1
-                    && title.listMissingKeys(table).isEmpty()) {
-                throw new TransferException("lines " + title.lineNumber + " and " + lineNumber
-                        + " look like different headers; import each file by itself");
-            }
-        }
     }
 
     private static String describeMissingHeader(TableLayout table, String sample) {

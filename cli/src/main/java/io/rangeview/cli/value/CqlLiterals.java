@@ -3,6 +3,7 @@ package io.rangeview.cli.value;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.TupleType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,10 +35,18 @@ final class CqlLiterals {
     /** The source texts of the tokens in their order, by the text that the parser gives them. That is in lower case, unless quoted. */
     private final Map<String, Queue<String>> sourceTexts = new HashMap<>();
 
+    private final boolean hasComment;
+
     private CqlLiterals(String text) {
         var lexer = new CqlLexer(CharStreams.fromString(text));
         lexer.removeErrorListeners();
-        for (Token token : lexer.getAllTokens()) {
+        List<? extends Token> tokens = lexer.getAllTokens();
+        // The lexer skips only whitespace and comments.
+        hasComment = countNonWhitespace(text)
+                != tokens.stream()
+                        .mapToLong(token -> countNonWhitespace(token.getText()))
+                        .sum();
+        for (Token token : tokens) {
             boolean isQuoted = token.getType() == CqlLexer.QUOTED_IDENTIFIER;
             String sourceText =
                     isQuoted ? CqlIdentifier.fromCql(token.getText()).asInternal() : token.getText();
@@ -48,24 +57,46 @@ final class CqlLiterals {
         }
     }
 
-    /** Returns null if {@code text} is no such literal. Every scalar but a fraction or NaN becomes a JSON string. */
+    private static long countNonWhitespace(String text) {
+        return text.chars()
+                .filter(character -> !Character.isWhitespace(character))
+                .count();
+    }
+
+    /**
+     * Returns null if {@code text} is no such literal. Every scalar but a fraction or NaN becomes a JSON string.
+     *
+     * @throws IllegalArgumentException if the literal has a comment, which may be data
+     */
     static @Nullable String convertToJson(String text, DataType type) {
+        CqlLiterals literals;
+        JsonNode json;
         try {
             var insert = (WriteStatement.Insert)
                     StatementParser.parseStatement("INSERT INTO k.t (c) VALUES (" + text + ")", null)
                             .statement();
-            JsonNode json =
-                    new CqlLiterals(text).convertExpression(insert.values().getFirst(), type);
-            return insert.values().size() == 1 && json.isContainerNode() ? json.toString() : null;
+            literals = new CqlLiterals(text);
+            json = literals.convertExpression(insert.values().getFirst(), type);
+            if (insert.values().size() != 1 || !json.isContainerNode()) {
+                return null;
+            }
         } catch (QueryException | IllegalArgumentException _) {
             return null;
         }
+        if (literals.hasComment) {
+            throw ScalarParser.createFailure(
+                    text, type, "an unquoted --, // or /* starts a comment; quote or remove it");
+        }
+        return json.toString();
     }
 
     private JsonNode convertExpression(Expression expression, DataType type) {
         return switch (expression) {
             case Expression.Literal(Expression.LiteralKind kind, String text) -> convertLiteral(kind, text, type);
             case Expression.ListLiteral(List<Expression> elements) -> convertElements(elements, type);
+            case Expression.SetLiteral(List<Expression> elements)
+            when elements.isEmpty() && (type instanceof MapType || type instanceof UserDefinedType) ->
+                JsonNodeFactory.instance.objectNode();
             case Expression.SetLiteral(List<Expression> elements) -> convertElements(elements, type);
             case Expression.Tuple(List<Expression> elements) -> convertElements(elements, type);
             case Expression.MapLiteral(List<Expression> keysAndValues) -> convertEntries(keysAndValues, type);

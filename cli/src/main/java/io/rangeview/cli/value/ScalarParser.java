@@ -25,7 +25,6 @@ import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import java.net.InetAddress;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -126,21 +125,13 @@ final class ScalarParser {
         if (Double.isInfinite(number) && !text.endsWith("Infinity")) {
             throw new ArithmeticException();
         }
-        if (isKey && INTEGER_SYNTAX.matcher(text).matches() && !hasDigits(number, text, isSinglePrecision)) {
+        if (isKey
+                && INTEGER_SYNTAX.matcher(text).matches()
+                && new BigDecimal(number).compareTo(new BigDecimal(text)) != 0) {
             throw new IllegalArgumentException("it would be rounded to " + new BigDecimal(number)
                     + ", so distinct keys can become equal; append .0 to accept that");
         }
         return isSinglePrecision ? Values.encodeFloat((float) number) : Values.encodeDouble(number);
-    }
-
-    /** Trailing zeros of {@code integerText} are not significant for a double, as in the output of JavaScript. */
-    private static boolean hasDigits(double number, String integerText, boolean isSinglePrecision) {
-        BigDecimal integer = new BigDecimal(integerText);
-        BigDecimal expected = isSinglePrecision ? integer : integer.stripTrailingZeros();
-        return new BigDecimal(number)
-                        .round(new MathContext(expected.precision()))
-                        .compareTo(expected)
-                == 0;
     }
 
     private static boolean parseBoolean(String text) {

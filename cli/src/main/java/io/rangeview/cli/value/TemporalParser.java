@@ -7,8 +7,11 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,6 +41,17 @@ record TemporalParser(Notation notation) {
     /** A shorter number could as well count seconds, or days as in a spreadsheet. */
     private static final Pattern EPOCH_MILLIS = Pattern.compile("-?\\d{12,13}");
 
+    /** The abbreviations of standard times that {@link ZoneId} takes for regions with daylight saving time. */
+    private static final Map<String, ZoneOffset> STANDARD_OFFSETS = Map.of(
+            "WET",
+            ZoneOffset.UTC,
+            "CET",
+            ZoneOffset.ofHours(1),
+            "MET",
+            ZoneOffset.ofHours(1),
+            "EET",
+            ZoneOffset.ofHours(2));
+
     LocalDate parseDate(String text) {
         Matcher matcher = matchDate(text);
         if (matcher.group("hour") != null && !getTime(matcher).equals(LocalTime.MIDNIGHT)) {
@@ -65,7 +79,13 @@ record TemporalParser(Notation notation) {
         if (zone.getRules().getValidOffsets(dateTime).size() != 1) {
             throw new DateTimeException("a clock change in " + zone + " skips or repeats that time; add its offset");
         }
-        return dateTime.atZone(zone).toInstant();
+        ZonedDateTime zonedTime = dateTime.atZone(zone);
+        ZoneOffset standardOffset = matcher.group("zone") == null ? null : STANDARD_OFFSETS.get(zone.getId());
+        if (standardOffset != null && !standardOffset.equals(zonedTime.getOffset())) {
+            throw new DateTimeException("on that date " + zone + " may mean " + standardOffset + " or "
+                    + zonedTime.getOffset() + "; write the offset, or a region such as Europe/Oslo");
+        }
+        return zonedTime.toInstant();
     }
 
     private static Matcher matchDate(String text) {

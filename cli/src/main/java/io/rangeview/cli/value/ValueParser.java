@@ -16,6 +16,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -204,7 +207,30 @@ public final class ValueParser {
                             : keys.parseMapKey(key, keyType, hasKeyWithComma)));
             keysAndValues.add(value);
         });
+        if (!ValueTypes.isText(keyType)) {
+            checkKeysAreDistinct(List.copyOf(valuesByKey.keySet()), keysAndValues, keyType);
+        }
         return Values.encodeMap(keysAndValues);
+    }
+
+    /** The server would keep only one value of two keys that are equal in their type, such as {@code 1} and {@code 01}. */
+    private static void checkKeysAreDistinct(List<String> keyTexts, List<byte[]> keysAndValues, DataType keyType) {
+        CqlType type = ValueTypes.convertType(keyType);
+        Map<byte[], String> textsByKey = new TreeMap<>(type::compare);
+        for (int index = 0; index < keyTexts.size(); index++) {
+            byte[] key = keysAndValues.get(2 * index);
+            try {
+                type.validate(key);
+            } catch (InvalidValueException _) {
+                // The server decides: Cassandra accepts some of these keys.
+                continue;
+            }
+            String equalText = textsByKey.put(type.normalize(key), keyTexts.get(index));
+            if (equalText != null) {
+                throw new IllegalArgumentException("the map keys '" + equalText + "' and '" + keyTexts.get(index)
+                        + "' are the same " + keyType.asCql(false, true));
+            }
+        }
     }
 
     /** The key {@code 1.125} is a fraction in an export, and 1125 beside a decimal comma. */

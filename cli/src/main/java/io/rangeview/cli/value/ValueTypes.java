@@ -7,7 +7,11 @@ import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.TupleType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.CqlType;
+import io.rangeview.schema.ScalarType;
 import java.util.List;
+import java.util.Objects;
 
 /** Classifies the driver's data types. */
 public final class ValueTypes {
@@ -57,6 +61,23 @@ public final class ValueTypes {
             case UserDefinedType userType -> userType.getFieldTypes();
             default -> List.of();
         };
+    }
+
+    /** A type that Rangeview lacks is treated as a blob. */
+    public static CqlType convertType(DataType type) {
+        return switch (type) {
+            case ListType list -> CollectionType.ofList(convertType(list.getElementType()));
+            case SetType set -> CollectionType.ofSet(convertType(set.getElementType()));
+            case MapType map -> CollectionType.ofMap(convertType(map.getKeyType()), convertType(map.getValueType()));
+            case TupleType tuple -> convertFields(tuple.getComponentTypes());
+            case UserDefinedType userType -> convertFields(userType.getFieldTypes());
+            default -> Objects.requireNonNullElse(ScalarType.findByName(type.asCql(false, true)), ScalarType.BLOB);
+        };
+    }
+
+    private static CqlType convertFields(List<DataType> fieldTypes) {
+        return new io.rangeview.schema.TupleType(
+                fieldTypes.stream().map(ValueTypes::convertType).toList());
     }
 
     /** Also strips no-break spaces, which {@link String#strip} keeps. */

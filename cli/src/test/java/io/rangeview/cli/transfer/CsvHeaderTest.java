@@ -3,12 +3,14 @@ package io.rangeview.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataTypes;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.Notation;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -98,6 +100,25 @@ class CsvHeaderTest {
         new RowEncoder(FileFormat.CSV, List.of(column), true).writeRows(List.of(List.of(new byte[0])), output);
 
         assertThat(output.toString(UTF_8)).isEqualTo("0x\r\n");
+    }
+
+    @Test
+    void tellsARowOfTextFromATitleByItsFieldCount() throws IOException {
+        List<String> names = List.of("id", "depot", "driver", "note");
+        String text = "id,depot,driver,note\ne,f,g,h\n";
+
+        assertThatThrownBy(() -> readRows("a,b,c,\n" + text, names, FileFormat.CSV, List.of()))
+                .hasMessageStartingWith("line 1 looks like a row");
+        assertThat(readRows("Depots,,,\nExported by,Anna,,\n" + text, names, FileFormat.CSV, List.of()))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal of the row above the header]")
+    void refusesASparseRowOfTextAboveTheHeader() {
+        assertThat(catchThrowable(() -> readRows("a,\nid,depot\nb,c\n", NAMES, FileFormat.CSV, List.of())))
+                .as("refusal of the row above the header")
+                .isNotNull();
     }
 
     /** Concatenates two exports, which have a row that looks like the header. */

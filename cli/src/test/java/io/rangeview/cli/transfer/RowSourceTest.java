@@ -317,6 +317,21 @@ class RowSourceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id\n1\n", "id;weight\n1;2\n", "id,colour\n1,red\n", "1,a,2\n", "1,a\n", "1\n3\n"})
+    void refusesRowsAboveTheHeader(String firstFile) {
+        assertThatThrownBy(() -> readRows(firstFile + "id,driver_name,weight\n2,a,3\n", FileFormat.CSV))
+                .isInstanceOf(TransferException.class)
+                .hasMessageContaining("or remove the titles");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2030,,\n", "ID\nMay 2030\n", "Drivers,,\nExported by,Anna,\nTotal,,3\n", "Weight\n7\n"})
+    void skipsTitlesThatResembleAHeaderOrARow(String titles) throws IOException {
+        assertThat(readRows(titles + "id,driver_name,weight\n2,a,3\n", FileFormat.CSV))
+                .containsExactly("2|<a>|3.0");
+    }
+
     /** Returns the rejection or null for each row, in a table whose only column {@code v} has {@code type}. */
     private static List<String> listRejections(String text, DataType type, InputOptions options) throws IOException {
         var table = new TableLayout(

@@ -14,7 +14,6 @@ import com.datastax.oss.driver.internal.core.metadata.schema.parsing.DataTypeCql
 import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
 import io.rangeview.cli.value.Notation.DateOrder;
 import io.rangeview.schema.DurationValue;
-import io.rangeview.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -24,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValueParserTest {
     private final ValueParser parser = new ValueParser(Notation.DEFAULT);
@@ -183,7 +183,6 @@ class ValueParserTest {
     }
 
     @Test
-    @ExpectedFailure(message = "Expecting code to raise a throwable")
     void rejectsAnIntegerWithTrailingZerosThatADoubleKeyWouldRound() {
         assertThatThrownBy(() -> parser.parseText(
                         "{123456789012345680000, 123456789012345683968}", DataTypes.setOf(DataTypes.DOUBLE)))
@@ -200,7 +199,8 @@ class ValueParserTest {
     @CsvSource({
         "float, 16777217, 16777216",
         "float, 1073741820, 1073741824",
-        "double, 9007199254740993, 123456789012345680000"
+        "double, 9007199254740993, 123456789012345683968",
+        "double, 123456789012345680000, 123456789012345680000.0"
     })
     void rejectsAnIntegerThatAFloatingPointKeyWouldRound(String typeName, String roundedText, String validText) {
         DataType type = parseType(typeName);
@@ -313,6 +313,52 @@ class ValueParserTest {
 
         assertThat(text).isEqualTo("-178956970y8mo2147483648d2562047h47m16s854ms775us808ns");
         assertThat(parser.parseText(text, DataTypes.DURATION)).isEqualTo(value);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            map<int, int>              | {1: 1, 01: 2}            | {1: 1, 02: 2}
+            map<decimal, int>          | {"1.0": 1, "1.00": 2}    | {"1.0": 1, "1.01": 2}
+            map<boolean, int>          | {"yes": 1, "true": 2}    | {"yes": 1, "no": 2}
+            map<double, int>           | {"0.0": 1, "0": 2}       | {"0.0": 1, "-0.0": 2, "NaN": 3, "0x": 4}
+            map<frozen<set<int>>, int> | {{1, 2}: 1, {2, 1}: 2}   | {{1, 2}: 1, {2}: 2, {}: 3}
+            map<tuple<int, int>, int>  | {"[1]":1, "[1,null]":2}  | {"[1]":1, "[1,0]":2}
+            """)
+    void rejectsMapKeysThatAreEqualInTheirType(String typeName, String equalKeys, String distinctKeys) {
+        DataType type = parseType(typeName);
+
+        assertThatThrownBy(() -> parser.parseText(equalKeys, type)).hasMessageContaining("are the same");
+        assertThat(parser.parseText(distinctKeys, type)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[1--2\n]", "[1//2\n, 3]", "['a'/*b*/]"})
+    void rejectsACommentInALiteral(String text) {
+        assertThatThrownBy(() -> parser.parseText(text, parseType("list<text>")))
+                .hasMessageContaining("starts a comment");
+    }
+
+    @Test
+    void keepsCommentMarkersInQuotedText() {
+        assertThat(convertText(parser, "['1--2',\n 'a //😀', $$/* */$$]", parseType("list<text>")))
+                .isEqualTo(convertText(parser, "[\"1--2\",\"a //😀\",\"/* */\"]", parseType("list<text>")));
+    }
+
+    @Test
+    void readsEmptyBracesByTheirType() {
+        assertThat(convertText(parser, "{'a': {}}", parseType("map<text, frozen<map<int, int>>>")))
+                .isEqualTo("{\"a\":{}}");
+        assertThat(convertText(parser, "{'a': {}}", parseType("map<text, frozen<set<int>>>")))
+                .isEqualTo("{\"a\":[]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WET, 07", "CET, 06", "MET, 06", "EET, 05"})
+    void rejectsTheAbbreviationOfAStandardTimeInSummer(String zone, String expectedHour) {
+        assertThatThrownBy(() -> parser.parseText("2030-07-06 07:08 " + zone, DataTypes.TIMESTAMP))
+                .hasMessageContaining("write the offset");
+        assertThat(convertText(parser, "2030-01-06 07:08 " + zone, DataTypes.TIMESTAMP))
+                .startsWith("2030-01-06T" + expectedHour + ":08");
     }
 
     private String convertText(ValueParser valueParser, String text, DataType type) {
