@@ -17,7 +17,9 @@ Another model tester (transfer) saw a fix move a prepended element to the end, s
 
 **Rejected, and what remains.** `IF list = ?` excludes `USING TIMESTAMP`, so the fix would beat dual writes in flight, and it
 misses the removal of an element that the target lacked. So does adding only the missing elements. Tombstones by value miss index writes.
-A fix of over 10,000 statements is not refused, as that would truncate the list, nor is one of cells with write times in the future. Both rely on the second read.
+
+A fix of cells with write times in the future has a timestamp above every edit, and was not refused. It now also writes one element of each list with the time
+of its read. Its own delete covers that element, so only the check remains.
 
 **Test.** `ComparisonTest.fixesAColumnWhileAnotherIsUndecided` and `fixesAColumnAgainIfTheSourceChangesItDuringTheFix`;
 `FailedRequestIT.fixKeepsAConcurrentListRemoval`.

@@ -17,11 +17,16 @@ value hash, for a copied element that is removed or replaced, and for an origina
 They use the field that sets and maps have, so the row format is unchanged.
 
 **Rejected, and what remains.** A conditional write cannot have `USING TIMESTAMP`. A tombstone for every removed element would
-grow each list that serves as a queue. A list keeps at most 10,000, for 10 days; further elements are not protected. A later export that has
-one more element with the timestamp and value of a tombstone does not add it.
+grow each list that serves as a queue.
+
+A list keeps at most 10,000, for 10 days, and a repeated import restored further elements. At that limit, apply now refuses a copy that would add an
+element, so the import names the row and exits 1. `compare --fix` replaces the list and its tombstones. Since stored rows can refuse a copy, `RowDependence` counts it.
+
+One tombstone also stood for all elements with its timestamp and value, so a later export could not add another. The key now has an ordinal, and each
+element of a copy uses up one tombstone.
 
 **Test.** `FailedRequestIT.attemptThatArrivesAfterItsRetryAddsNoListElement`;
 `TransferTimesIT.copiesValuesWhoseTypeHasGainedAField` and `dualAppendThatFollowsItsCopyIsStoredOnce`; `CopiedWriteTest`;
 `FailedRequestIT.attemptThatArrivesAfterARemovalAddsNoListElement`.
 
-**Cost.** An append scans the list's stamps once more. The import saves a read for each row. A tombstone takes up to about 40 bytes.
+**Cost.** An append scans the list's stamps once more. The import saves a read for each row. A tombstone takes up to about 44 bytes. A copied list waits for a matching delta chain.

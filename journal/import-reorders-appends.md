@@ -9,9 +9,11 @@
 **Fix.** A copy arrives from its last element to its first. When one matches a stored element, the new ones since the last match move behind it.
 
 **Rejected, and what remains.** Inserting by timestamp would misorder the appends of clients whose clocks differ.
-The rule holds within one request, which has up to 100 statements, one for each write time. Elements of an earlier request stay in front, which `compare` finds.
+The rule holds within one request, with one statement for each write time. Requests of 100 statements misordered longer lists, so a row with lists now takes one of up to
+10,000 statements and 2 MiB. A larger row is read back, and reported with exit code 1 if its order differs. Sending the parts in forward order, each with its
+predecessor, was rejected: if that element expires or is removed meanwhile, the next part goes to the start.
 
 **Test.** `CopiedWriteTest.copiedElementFollowsItsStoredPredecessor` and `copiedElementFollowsAPredecessorThatAnEarlierCopyMatched`.
-`copiedElementFollowsAPredecessorOfALaterRequest` is expected to fail.
+`FailedRequestIT.importInsertsHundredsOfAppendsAfterTheirStoredPredecessor` and `importReportsAListThatSeveralRequestsHaveMisordered`.
 
 **Cost.** The outcome of such entries changes in entry format 4 only. Speed was not measured.

@@ -8,8 +8,9 @@
 
 **Fix.** They are one batch on one partition, which is atomic and isolated.
 
-**Rejected, and what remains.** A row with over 10,000 distinct expiries exceeds a batch, and takes several.
+**Larger rows.** A row with over 10,000 distinct expiries exceeds a batch. Its cells now precede the delete, which has a lower timestamp, so an interruption removes nothing.
+Lists would be doubled meanwhile, so they share the last batch with the delete, and [must fit in it](fix-deletes-long-expiring-list.md).
 
-**Test.** `FailedRequestIT.fixIsCompleteAfterItsFirstRequest`.
+**Test.** `FailedRequestIT.fixIsCompleteAfterItsFirstRequest` and `interruptedFixOfALongSetRemovesNoElement`.
 
 **Cost.** A row's fix must fit one request.

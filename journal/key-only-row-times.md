@@ -13,6 +13,9 @@ row with a TTL.
 
 **Rejected, and what remains.** Reading the rows back after the import would only report the loss, after the table is dropped.
 Cassandra has no such selector, so its markers are still estimated, as are those of a file from 0.2.0.
+No estimate is exact. An `INSERT` at time 1 with a delete at time 2 still in flight, and an `INSERT` at time 3 after that delete, give the same export, and only the second
+row must exist. So the time of the read, as the marker's, would restore deleted rows. The TTL leaves no trace in the export either. Exit code 1 for each such row would
+fail every table that has only key columns.
 
 **Test.** `TransferTimesIT.rowWithOnlyAKeyBeatsOnlyEarlierDeletes`, `keepsTheTtlOfTheRowItself` and
 `plainExportStopsAtARowWhoseTtlWouldChange`; `KeyOnlyRowTtlIT`.

@@ -2,12 +2,13 @@ package io.rangeview.query;
 
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.rangeview.testing.ExpectedFailure;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code USING READTIME} and the selectors of a row's own times. */
 class CopiedWriteTest {
@@ -60,20 +61,6 @@ class CopiedWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[list after both requests]")
-    void copiedElementFollowsAPredecessorOfALaterRequest() {
-        fixture.executeQuery("UPDATE loans USING TIMESTAMP 2 SET pages += [2] WHERE id = 1");
-
-        fixture.executeQuery(formatCopy(3, 9, List.of(3)));
-        fixture.executeQuery(formatCopy(2, 9, List.of(2)));
-
-        assertThat(fixture.selectValues("SELECT pages FROM loans"))
-                .as("list after both requests")
-                .containsExactly(List.of(2, 3));
-    }
-
-    @Test
-    @ExpectedFailure(message = "[list after the second copy]")
     void laterCopyAddsAnotherElementWithTheSameTimestampAndValue() {
         fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += [1] WHERE id = 1");
         fixture.executeQuery(formatCopy(5, 9, List.of(1)));
@@ -86,30 +73,31 @@ class CopiedWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[rows after the repeated copy]")
     void repeatedCopyRestoresNoneOfManyRemovedElements() {
         List<Integer> pages = IntStream.rangeClosed(0, 10_000).boxed().toList();
         fixture.executeQuery(formatCopy(5, 9, pages));
         fixture.executeQuery("UPDATE loans SET pages -= " + pages + " WHERE id = 1");
 
-        fixture.executeQuery(formatCopy(5, 9, pages));
+        fixture.assertInvalid(formatCopy(5, 9, pages), "could restore removed elements");
 
         assertThat(fixture.selectValues("SELECT id FROM loans"))
                 .as("rows after the repeated copy")
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedFailure(message = "[refusal of the replacement]")
-    void refusesAReplacementWithAFutureTimestampAfterARemoval() {
-        fixture.executeQuery("UPDATE loans SET pages -= [1], readtime = 1 WHERE id = 1");
-        long removalMicros = (Long)
-                fixture.selectValues("SELECT writetime(readtime) FROM loans").getFirst();
-        String replacement = formatCopy(removalMicros + 60_000_000, Long.MAX_VALUE - 1, List.of(1));
+    @ParameterizedTest
+    @ValueSource(strings = {"[]", "[1]", "[1, 1]", "[1, 1, 1]"})
+    void countsTheRemovedElementsWithOneTimestampAndValue(String originals) {
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += " + originals + " WHERE id = 1");
+        for (int size = 3; size > 0; size--) {
+            fixture.executeQuery(formatCopy(5, 9, List.of(1, 1, 1)));
+            assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(Collections.nCopies(size, 1));
+            fixture.executeQuery("DELETE pages[0] FROM loans WHERE id = 1");
+        }
 
-        assertThat(catchThrowable(() -> fixture.executeQuery(replacement)))
-                .as("refusal of the replacement")
-                .isNotNull();
+        fixture.executeQuery(formatCopy(5, 10, List.of(1, 1, 1, 1)));
+
+        assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(List.of(1));
     }
 
     @Test

@@ -1,18 +1,22 @@
 package io.rangeview.cli.transfer;
 
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.type.ListType;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.query.api.QueryLimits;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class CellWriter {
     private static final long UNKNOWN_MARKER_MICROS = 1;
     private static final int MAX_BATCH_SIZE = 100;
+
+    /** The values of a batch that fits the request size of the smallest node. */
+    private static final int MAX_LIST_BATCH_BYTES = 2 << 20;
 
     private final RetryingSession session;
     private final TableLayout table;
@@ -52,12 +59,11 @@ final class CellWriter {
     /** {@code readMicros} is when {@code row} was read from its source, or {@link CellBinder#UNKNOWN_READ_MICROS}. */
     CompletableFuture<?> mergeRow(CellRow row, long readMicros) {
         CellReader reader = listReader;
-        if (reader == null || row.cells().keySet().stream().noneMatch(this::isList)) {
-            List<BoundStatement> statements =
-                    bindRow(row, row, readMicros).stream().flatMap(List::stream).toList();
-            // Each attempt binds the row again, because its TTLs shrink.
-            return batcher.addUnorderedWrite(new WriteBatcher.Write(
-                    row.key(), statements, _ -> session.sendBatches(bindRow(row, row, readMicros), MAX_BATCH_SIZE)));
+        if (row.cells().keySet().stream().noneMatch(this::isList)) {
+            return batcher.addUnorderedWrite(createWrite(row, readMicros, MAX_BATCH_SIZE));
+        }
+        if (reader == null) {
+            return copyRowWithLists(row, readMicros);
         }
         // Two concurrent writes of one list would both find its elements missing.
         CompletableFuture<?> write = runningListWrites.compute(
@@ -66,6 +72,57 @@ final class CellWriter {
                         ? mergeRowWithLists(reader, row)
                         : previous.thenCompose(_ -> mergeRowWithLists(reader, row)));
         return write.whenComplete((_, _) -> runningListWrites.remove(row.key(), write));
+    }
+
+    private WriteBatcher.Write createWrite(CellRow row, long readMicros, int maxBatchSize) {
+        List<BoundStatement> statements =
+                bindRow(row, row, readMicros).stream().flatMap(List::stream).toList();
+        // Each attempt binds the row again, because its TTLs shrink.
+        return new WriteBatcher.Write(
+                row.key(), statements, _ -> session.sendBatches(bindRow(row, row, readMicros), maxBatchSize));
+    }
+
+    /** The server inserts an element after its stored predecessor only within one request, so the order is checked after several. */
+    private CompletableFuture<?> copyRowWithLists(CellRow row, long readMicros) {
+        WriteBatcher.Write write = createWrite(row, readMicros, QueryLimits.MAX_BATCH_STATEMENT_COUNT);
+        int statementCount = write.statements().size();
+        if (statementCount <= MAX_BATCH_SIZE
+                || (statementCount <= QueryLimits.MAX_BATCH_STATEMENT_COUNT
+                        && write.countValueBytes() <= MAX_LIST_BATCH_BYTES)) {
+            return batcher.addUnorderedWrite(write);
+        }
+        CompletableFuture<?> completion = batcher.addUnorderedWrite(createWrite(row, readMicros, MAX_BATCH_SIZE));
+        CellReader reader;
+        try {
+            // Only such a row needs the permission to read the table.
+            reader = new CellReader(session, table);
+        } catch (DriverException failure) {
+            return completion.thenRun(() -> {
+                throw new UnfixableRowException("the row is imported, but the order of its lists cannot be checked ("
+                        + FailureMessages.describeFailure(failure) + "); use compare for this row");
+            });
+        }
+        return completion
+                .thenCompose(_ -> reader.readRow(row.key()))
+                .thenAccept(storedRow -> storedRow.ifPresent(stored -> checkListOrder(row, stored)));
+    }
+
+    /** Ignores the elements that only one of the rows has. */
+    private void checkListOrder(CellRow row, CellRow storedRow) {
+        for (int index : row.cells().keySet()) {
+            if (!isList(index)) {
+                continue;
+            }
+            Set<Cell> cells = new LinkedHashSet<>(listIdentities(index, row.getCells(index)));
+            Set<Cell> storedCells = new LinkedHashSet<>(listIdentities(index, storedRow.getCells(index)));
+            cells.retainAll(storedCells);
+            storedCells.retainAll(cells);
+            if (!List.copyOf(cells).equals(List.copyOf(storedCells))) {
+                throw new UnfixableRowException(
+                        "column " + table.columns().get(index).name()
+                                + " is imported, but its elements are in another order than in the file; use compare --fix for this row");
+            }
+        }
     }
 
     private CompletableFuture<AsyncResultSet> mergeRowWithLists(CellReader reader, CellRow row) {
@@ -84,17 +141,24 @@ final class CellWriter {
         return new CellRow(row.key(), missingCells);
     }
 
-    private List<Cell> subtractCells(int columnIndex, List<Cell> cells, List<Cell> storedCells) {
+    /** A list element is identified by its normalized value and its write time. */
+    private List<Cell> listIdentities(int columnIndex, List<Cell> cells) {
         var normalizer =
                 new ValueNormalizer(((ListType) table.columns().get(columnIndex).type()).getElementType());
-        UnaryOperator<Cell> toIdentity = cell ->
-                new Cell(null, normalizer.normalizeValue(cell.value()), cell.writeMicros(), TimeColumns.NO_EXPIRY);
+        return cells.stream()
+                .map(cell -> new Cell(
+                        null, normalizer.normalizeValue(cell.value()), cell.writeMicros(), TimeColumns.NO_EXPIRY))
+                .toList();
+    }
+
+    private List<Cell> subtractCells(int columnIndex, List<Cell> cells, List<Cell> storedCells) {
         Map<Cell, Integer> storedCounts = new HashMap<>();
-        storedCells.forEach(cell -> storedCounts.merge(toIdentity.apply(cell), 1, Integer::sum));
+        listIdentities(columnIndex, storedCells).forEach(identity -> storedCounts.merge(identity, 1, Integer::sum));
+        List<Cell> identities = listIdentities(columnIndex, cells);
         List<Cell> missingCells = new ArrayList<>();
-        for (Cell cell : cells) {
-            if (storedCounts.merge(toIdentity.apply(cell), -1, Integer::sum) < 0) {
-                missingCells.add(cell);
+        for (int index = 0; index < cells.size(); index++) {
+            if (storedCounts.merge(identities.get(index), -1, Integer::sum) < 0) {
+                missingCells.add(cells.get(index));
             }
         }
         return missingCells;

@@ -62,7 +62,7 @@ final class ComparisonReport {
                         + " Rangeview; delete all but one in the source");
     }
 
-    private void printLine(List<ByteBuffer> key, String description) {
+    void printLine(List<ByteBuffer> key, String description) {
         output.println(TextTable.escapeControlCharacters(formatKey(key) + ": " + description));
     }
 

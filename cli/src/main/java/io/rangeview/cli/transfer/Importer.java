@@ -155,7 +155,8 @@ public final class Importer {
             } catch (TimeoutException _) {
                 reportProgress();
             } catch (ExecutionException failure) {
-                if (!(failure.getCause() instanceof InvalidQueryException)) {
+                if (!(failure.getCause() instanceof InvalidQueryException
+                        || failure.getCause() instanceof UnfixableRowException)) {
                     throw createStop(
                             "line " + write.row().getLineNumber() + ": " + FailureMessages.describeFailure(failure));
                 }

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +26,7 @@ import java.util.stream.Stream;
  * or tombstone that only the target has.
  *
  * <p>A fix of up to {@link #MAX_BATCH_SIZE} statements is one batch on one partition, so neither a reader nor an interruption
- * separates its delete from its writes.
+ * separates its delete from its writes. A larger one sends the delete and the lists in its last batch.
  */
 final class RowFixer {
     /** The year 2000. An application with lower timestamps does not count microseconds, and could never overwrite a fix. */
@@ -35,9 +34,6 @@ final class RowFixer {
 
     /** The limit of a batch. Only a row with more distinct expiries takes further batches. */
     private static final int MAX_BATCH_SIZE = 10_000;
-
-    /** The list elements that share a write time, and so must share a batch. Each can need its own statement. */
-    private static final int MAX_ELEMENTS_PER_WRITE_TIME = MAX_BATCH_SIZE / 2;
 
     private final RetryingSession session;
     private final TableLayout table;
@@ -52,17 +48,13 @@ final class RowFixer {
         this.writesMarkers = writesMarkers;
     }
 
+    /** @throws UnfixableRowException if the lists do not fit in one batch; nothing is written then */
     void fixRow(RowVerifier.Difference difference) {
         long deleteMicros = chooseTimestamp(difference.rows(), difference.columnIndexes());
         Optional<BoundStatement> delete = bindDelete(difference, deleteMicros);
         // Each attempt binds the cells again, because their TTLs shrink.
         try {
-            session.retryOperation(() -> {
-                        List<List<BoundStatement>> groups = new ArrayList<>();
-                        delete.map(List::of).ifPresent(groups::add);
-                        groups.addAll(bindWrites(difference, deleteMicros + 1));
-                        return session.sendBatches(groups, MAX_BATCH_SIZE);
-                    })
+            session.retryOperation(() -> session.sendBatches(bindFix(difference, delete, deleteMicros), MAX_BATCH_SIZE))
                     .join();
         } catch (CompletionException failure) {
             if (failure.getCause() instanceof InvalidQueryException refusal
@@ -73,39 +65,73 @@ final class RowFixer {
         }
     }
 
-    private List<List<BoundStatement>> bindWrites(RowVerifier.Difference difference, long micros) {
-        CellRow source = difference.rows().source();
-        if (source == null) {
-            return List.of();
-        }
-        long nowSeconds = Instant.now().getEpochSecond();
+    /** The last group has the delete, the marker and the lists. The other cells outlast the delete, so they can precede it. */
+    private List<List<BoundStatement>> bindFix(
+            RowVerifier.Difference difference, Optional<BoundStatement> delete, long deleteMicros) {
+        List<BoundStatement> lastGroup = new ArrayList<>(delete.stream().toList());
         List<List<BoundStatement>> groups = new ArrayList<>();
-        if (needsMarker(difference, source)) {
-            binder.bindMarker(
-                            chooseMarkerRow(difference, source, nowSeconds),
-                            micros,
-                            CellBinder.UNKNOWN_READ_MICROS,
-                            nowSeconds)
-                    .map(List::of)
-                    .ifPresent(groups::add);
+        CellRow source = difference.rows().source();
+        if (source != null) {
+            long nowSeconds = Instant.now().getEpochSecond();
+            if (needsMarker(difference, source)) {
+                binder.bindMarker(
+                                chooseMarkerRow(difference, source, nowSeconds),
+                                deleteMicros + 1,
+                                CellBinder.UNKNOWN_READ_MICROS,
+                                nowSeconds)
+                        .ifPresent(lastGroup::add);
+            }
+            Map<Integer, List<Cell>> lists = new TreeMap<>();
+            Map<Integer, List<Cell>> otherColumns = new TreeMap<>();
+            source.cells().forEach((index, cells) -> {
+                if (difference.columnIndexes().contains(index)) {
+                    (table.columns().get(index).isMultiCellList() ? lists : otherColumns)
+                            .put(
+                                    index,
+                                    cells.stream()
+                                            .map(cell -> cell.withWriteTime(deleteMicros + 1))
+                                            .toList());
+                }
+            });
+            groups.addAll(bindReplacement(difference, otherColumns, nowSeconds));
+            long readMicros = getReadMicros(difference.rows());
+            if (deleteMicros > readMicros) {
+                bindReplacement(difference, createEditChecks(lists, readMicros), nowSeconds)
+                        .forEach(lastGroup::addAll);
+            }
+            bindReplacement(difference, lists, nowSeconds).forEach(lastGroup::addAll);
         }
-        Map<Integer, List<Cell>> cells = new TreeMap<>(source.cells());
-        cells.keySet().retainAll(difference.columnIndexes());
-        cells.replaceAll((index, column) -> assignWriteTimes(table.columns().get(index), column, micros));
-        var row = new CellRow(difference.key(), cells);
-        List<List<BoundStatement>> writes = binder.bindCells(row, RowOperation.REPLACEMENT_READ_TIME, nowSeconds);
-        // The delete and the marker take two statements. The refusal of a further batch would leave a list truncated.
-        boolean isAtomic = writes.stream().mapToInt(List::size).sum() + 2 <= MAX_BATCH_SIZE;
-        groups.addAll(isAtomic ? writes : binder.bindCells(row, CellBinder.UNKNOWN_READ_MICROS, nowSeconds));
+        if (lastGroup.size() > MAX_BATCH_SIZE) {
+            throw new UnfixableRowException(
+                    "its lists have more distinct expiries than fit in one batch of " + MAX_BATCH_SIZE
+                            + " statements; add missing elements with import --keep-writetime, or assign the lists in both tables");
+        }
+        if (!lastGroup.isEmpty()) {
+            groups.add(lastGroup);
+        }
         return groups;
     }
 
-    /** A list is prepended from its end, so its write times rise towards its start. */
-    private static List<Cell> assignWriteTimes(TableColumn column, List<Cell> cells, long micros) {
-        int groupSize = column.isMultiCellList() ? MAX_ELEMENTS_PER_WRITE_TIME : cells.size();
-        return IntStream.range(0, cells.size())
-                .mapToObj(index -> cells.get(index).withWriteTime(micros + (cells.size() - 1 - index) / groupSize))
-                .toList();
+    private List<List<BoundStatement>> bindReplacement(
+            RowVerifier.Difference difference, Map<Integer, List<Cell>> cells, long nowSeconds) {
+        return binder.bindCells(new CellRow(difference.key(), cells), RowOperation.REPLACEMENT_READ_TIME, nowSeconds);
+    }
+
+    /**
+     * Returns one element of each list at {@code readMicros}, which the fix's delete covers. The server refuses a replacement after
+     * a later list edit, and no edit is later than a fix whose timestamp is in the future.
+     */
+    private static Map<Integer, List<Cell>> createEditChecks(Map<Integer, List<Cell>> lists, long readMicros) {
+        Map<Integer, List<Cell>> checks = new TreeMap<>(lists);
+        checks.replaceAll((_, cells) -> cells.stream()
+                .limit(1)
+                .map(cell -> cell.withoutExpiry().withWriteTime(readMicros))
+                .toList());
+        return checks;
+    }
+
+    private static long getReadMicros(RowVerifier.RowPair rows) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, rows.startTime());
     }
 
     /** CQL cannot delete a marker without the row's cells, so a marker that only the target has gets a TTL of one second. */
@@ -152,7 +178,7 @@ final class RowFixer {
         if (fixesMarker || rows.source() == null || rows.source().cells().isEmpty()) {
             findTargetMarker(rows).ifPresent(marker -> writeTimes.accept(marker.writeMicros()));
         }
-        return Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, rows.startTime()), writeTimes.getMax());
+        return Math.max(getReadMicros(rows), writeTimes.getMax());
     }
 
     private static void checkWriteTime(long micros) {

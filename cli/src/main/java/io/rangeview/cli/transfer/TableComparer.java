@@ -199,7 +199,12 @@ final class TableComparer {
                 if (fixer == null || !difference.isStable()) {
                     return false;
                 }
-                fixer.fixRow(difference);
+                try {
+                    fixer.fixRow(difference);
+                } catch (UnfixableRowException refusal) {
+                    report.printLine(key, "not fixed, because " + refusal.getMessage());
+                    return false;
+                }
                 if (!isFixed.getAndSet(true)) {
                     report.countFix();
                 }

@@ -2,7 +2,7 @@ package io.rangeview.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverTimeoutException;
@@ -11,7 +11,6 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.schema.Values;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -32,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Observes, fails and delays the requests of the transfer's writers to one node process. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -77,20 +78,33 @@ class FailedRequestIT {
                 .containsExactly("[stops:[1,1]]");
     }
 
-    @Test
-    void fixKeepsAConcurrentListRemoval() throws InterruptedException {
-        for (String name : List.of("k.source_tours", "k.tours")) {
-            session.execute("CREATE TABLE " + name + " (id int PRIMARY KEY, stops list<int>)");
-        }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fixKeepsAConcurrentListRemoval(boolean hasFutureWriteTime) throws InterruptedException {
+        assertThat(fixDuringListWrite("stops -= [2]", hasFutureWriteTime))
+                .containsExactly("[stops:[1]]", "[stops:[1,3]]");
+        assertThat(fixDuringListWrite("stops[0] = 7", hasFutureWriteTime))
+                .containsExactly("[stops:[7,2]]", "[stops:[7,2,3]]");
+        assertThat(fixDuringListWrite("stops -= [9]", hasFutureWriteTime))
+                .containsExactly("[stops:[1,2]]", "[stops:[1,2,3]]");
+    }
 
-        assertThat(fixDuringListWrite("stops -= [2]")).containsExactly("[stops:[1]]", "[stops:[1,3]]");
-        assertThat(fixDuringListWrite("stops -= [3]")).containsExactly("[stops:[1,2]]");
-        assertThat(fixDuringListWrite("stops[0] = 7")).containsExactly("[stops:[7,2]]", "[stops:[7,2,3]]");
-        assertThat(fixDuringListWrite("stops -= [9]")).containsExactly("[stops:[1,2]]", "[stops:[1,2,3]]");
+    @Test
+    void fixIsNotRepeatedIfAConcurrentRemovalMakesTheListsEqual() throws InterruptedException {
+        assertThat(fixDuringListWrite("stops -= [3]", false)).containsExactly("[stops:[1,2]]");
     }
 
     /** Applies {@code assignment} to both tables just before the first fix, and returns the target's list after each attempt. */
-    private List<String> fixDuringListWrite(String assignment) throws InterruptedException {
+    private List<String> fixDuringListWrite(String assignment, boolean hasFutureWriteTime) throws InterruptedException {
+        for (String name : List.of("k.source_tours", "k.tours")) {
+            session.execute(
+                    "CREATE TABLE IF NOT EXISTS " + name + " (id int PRIMARY KEY, stops list<int>, weight int)");
+            session.execute("TRUNCATE " + name);
+        }
+        if (hasFutureWriteTime) {
+            long futureMicros = Instant.now().plusSeconds(3600).toEpochMilli() * 1000;
+            session.execute("UPDATE k.source_tours USING TIMESTAMP " + futureMicros + " SET weight = 1 WHERE id = 1");
+        }
         session.execute("UPDATE k.source_tours SET stops = [1, 2, 3] WHERE id = 1");
         session.execute("UPDATE k.tours SET stops = [1, 2] WHERE id = 1");
         TableLayout sourceTable =
@@ -153,29 +167,72 @@ class FailedRequestIT {
     }
 
     @Test
-    void fixRetriesAListWithMoreExpiriesThanABatchHasStatements() {
-        var requestCount = new AtomicLong();
+    void fixRefusesAListWithMoreExpiriesThanABatchHasStatements() {
+        assertThatThrownBy(() -> fixLongCollection("tracks", "list<int>", "[9]", interceptRequests(_ -> false)))
+                .isInstanceOf(UnfixableRowException.class);
 
-        fixLongList("tracks", interceptRequests(_ -> requestCount.incrementAndGet() == 2));
-
-        assertThat(session.execute("SELECT stops FROM k.tracks")
-                        .map(row -> row.getList(0, Integer.class))
-                        .one())
-                .isEqualTo(IntStream.range(0, LONG_LIST_SIZE)
-                        .mapToObj(index -> index % 7)
-                        .toList());
+        assertThat(readRows("SELECT stops FROM k.tracks")).containsExactly("[stops:[9]]");
     }
 
     @Test
-    @ExpectedFailure(message = "[fix with one request]")
-    void fixOfALongListIsCompleteAfterItsFirstRequest() {
+    void fixRetriesASetWithMoreExpiriesThanABatchHasStatements() {
+        var requestCount = new AtomicLong();
+
+        fixLongCollection("lanes", "set<int>", "{-1}", interceptRequests(_ -> requestCount.incrementAndGet() == 2));
+
+        assertThat(readStops("lanes")).isEqualTo(Set.copyOf(listIntegers(LONG_LIST_SIZE)));
+    }
+
+    @Test
+    void interruptedFixOfALongSetRemovesNoElement() {
         var requestCount = new AtomicLong();
         CqlSession target =
                 interceptRequests(_ -> requestCount.incrementAndGet() > 1).session();
+        String allStops =
+                listIntegers(LONG_LIST_SIZE).toString().replace('[', '{').replace(']', '}');
 
-        assertThatCode(() -> fixLongList("trails", new RetryingSession(target, Duration.ZERO)))
-                .as("fix with one request")
-                .doesNotThrowAnyException();
+        assertThatThrownBy(() ->
+                        fixLongCollection("trails", "set<int>", allStops, new RetryingSession(target, Duration.ZERO)))
+                .hasCauseInstanceOf(TransferException.class);
+
+        assertThat(readStops("trails")).isEqualTo(Set.copyOf(listIntegers(LONG_LIST_SIZE)));
+    }
+
+    @Test
+    void importInsertsHundredsOfAppendsAfterTheirStoredPredecessor() {
+        importAppends("rounds", 300);
+
+        assertThat(readStops("rounds")).isEqualTo(listIntegers(300));
+    }
+
+    @Test
+    void importReportsAListThatSeveralRequestsHaveMisordered() {
+        assertThatThrownBy(() -> importAppends("loops", LONG_LIST_SIZE))
+                .hasCauseInstanceOf(UnfixableRowException.class)
+                .hasMessageContaining("another order");
+    }
+
+    /** Imports a list whose elements all have different write times into a row that has only the first. */
+    private void importAppends(String tableName, int appendCount) {
+        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
+        session.execute("UPDATE k." + tableName + " USING TIMESTAMP 10 SET stops += [0] WHERE id = 1");
+        TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
+        List<Cell> cells = listIntegers(appendCount).stream()
+                .map(index ->
+                        new Cell(null, ByteBuffer.wrap(Values.encodeInt(index)), 10L + index, TimeColumns.NO_EXPIRY))
+                .toList();
+        var target = new RetryingSession(session, ProcessCluster.TIMEOUT);
+        new CellWriter(target, table, true, new WriteBatcher(target, 1))
+                .mergeRow(new CellRow(KEY, Map.of(1, cells)), CellBinder.UNKNOWN_READ_MICROS)
+                .join();
+    }
+
+    private Object readStops(String tableName) {
+        return session.execute("SELECT stops FROM k." + tableName).one().getObject(0);
+    }
+
+    private static List<Integer> listIntegers(int count) {
+        return IntStream.range(0, count).boxed().toList();
     }
 
     @Test
@@ -185,7 +242,7 @@ class FailedRequestIT {
         var target = new RetryingSession(session, ProcessCluster.TIMEOUT);
 
         new CellWriter(target, table, true, new WriteBatcher(target, 1))
-                .mergeRow(createLongListRow(Instant.now()), CellBinder.UNKNOWN_READ_MICROS)
+                .mergeRow(createLongListRow(Instant.now(), 7), CellBinder.UNKNOWN_READ_MICROS)
                 .join();
 
         assertThat(session.execute("SELECT stops FROM k.paths")
@@ -196,24 +253,24 @@ class FailedRequestIT {
                         .toList());
     }
 
-    private static CellRow createLongListRow(Instant now) {
+    private static CellRow createLongListRow(Instant now, int distinctValueCount) {
         List<Cell> cells = IntStream.range(0, LONG_LIST_SIZE)
                 .mapToObj(index -> new Cell(
                         null,
-                        ByteBuffer.wrap(Values.encodeInt(index % 7)),
+                        ByteBuffer.wrap(Values.encodeInt(index % distinctValueCount)),
                         now.toEpochMilli() * 1000,
                         now.getEpochSecond() + 90_000 + index))
                 .toList();
         return new CellRow(KEY, Map.of(1, cells), Cell.ABSENT_MARKER);
     }
 
-    /** Writes a list whose values repeat, and whose elements all have different expiries. */
-    private void fixLongList(String tableName, RetryingSession target) {
-        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
-        session.execute("UPDATE k." + tableName + " SET stops = [9] WHERE id = 1");
+    /** Replaces {@code storedLiteral} with elements that all have different expiries. */
+    private void fixLongCollection(String tableName, String typeName, String storedLiteral, RetryingSession target) {
+        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops " + typeName + ")");
+        session.execute("UPDATE k." + tableName + " SET stops = " + storedLiteral + " WHERE id = 1");
         TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
         Instant now = Instant.now();
-        CellRow sourceRow = createLongListRow(now);
+        CellRow sourceRow = createLongListRow(now, LONG_LIST_SIZE);
         fixValueColumn(target, table, new RowVerifier.RowPair(now, sourceRow, readCells(table)));
     }
 

@@ -117,7 +117,7 @@ final class CopiedElements {
                 return NO_MATCH;
             }
             if (order.isCopy() && !StampOrigin.isCopy(stored.getStamp(index).origin())) {
-                tombstones.addTombstone(micros, value, order);
+                tombstones.recordMatchedOriginal(value, order);
             }
             return index;
         }

@@ -6,6 +6,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.table.row.ElementStamps;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.Stamp;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The elements of one list that a repeated or delayed copy must not store again: copied elements that were removed or replaced,
- * and originals that a copy has matched, whose removal leaves no tombstone. A key is the element's timestamp and the hash of its value.
+ * and originals that a copy has matched, whose removal leaves no tombstone. A key is the element's timestamp, the hash of its value,
+ * and an ordinal that counts the tombstones of equal elements.
  *
  * <p>One further tombstone, with an empty key, has the leader's time of the list's last prepend, removal or index write.
  */
@@ -24,11 +26,18 @@ final class CopyTombstones {
     /** Far below the limit of {@link ElementCountCheck}, so that these tombstones refuse no removal. */
     private static final int MAX_TOMBSTONE_COUNT = 10_000;
 
+    private static final int ORDINAL_OFFSET = 2 * Long.BYTES;
+
     /** Twice the longest time between the read of a comparison and its replacement. */
     private static final long LAST_EDIT_LIFETIME_SECONDS = TimeUnit.HOURS.toSeconds(2);
 
     private final NavigableMap<byte[], Stamp> stamps = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** How many tombstones the copies in this log entry have used, by the key with ordinal 0. */
+    private final NavigableMap<byte[], Integer> usedCounts = new TreeMap<>(Arrays::compareUnsigned);
+
     private @Nullable Stamp lastEdit;
+    private boolean mayLackTombstones;
 
     void loadTombstone(ElementStamps.Tombstone tombstone, long leaderTimeMicros) {
         if (tombstone.stamp().isExpired(leaderTimeMicros)) {
@@ -38,6 +47,7 @@ final class CopyTombstones {
             lastEdit = tombstone.stamp();
         } else {
             stamps.put(tombstone.key(), tombstone.stamp());
+            mayLackTombstones = stamps.size() >= MAX_TOMBSTONE_COUNT;
         }
     }
 
@@ -62,20 +72,52 @@ final class CopyTombstones {
         }
     }
 
+    /** Adds a tombstone for a copied element that is removed or replaced. */
     void addTombstone(long elementMicros, byte[] value, WriteOrder order) {
-        if (!order.isFormat3() && stamps.size() < MAX_TOMBSTONE_COUNT) {
-            stamps.putIfAbsent(createKey(elementMicros, value), order.createTombstoneStamp());
-        }
+        long hash = Hashes.hashBytes(value);
+        var equalStamps =
+                stamps.subMap(createKey(elementMicros, hash, 0), createKey(elementMicros, hash, Integer.MAX_VALUE));
+        int ordinal = equalStamps.isEmpty() ? 0 : getOrdinal(equalStamps.lastKey()) + 1;
+        putTombstone(createKey(elementMicros, hash, ordinal), order);
     }
 
-    /** Ignores the tombstones of the current write, which can repeat a value more often than the stored list does. */
-    boolean containsElement(long elementMicros, byte[] value) {
-        Stamp stamp = stamps.isEmpty() ? null : stamps.get(createKey(elementMicros, value));
+    /** Uses up a tombstone for an original that a copy has matched, and adds it unless an earlier copy has. */
+    void recordMatchedOriginal(byte[] value, WriteOrder order) {
+        putTombstone(takeNextKey(value, order), order);
+    }
+
+    /**
+     * Uses up a tombstone for a copied element that matches no stored one, and returns whether there was one. It ignores the
+     * tombstones of the current write.
+     *
+     * @throws RequestException if there is none, but the element may have been removed after the list reached its limit
+     */
+    boolean takeTombstone(byte[] value, WriteOrder order) {
+        Stamp stamp = stamps.isEmpty() ? null : stamps.get(takeNextKey(value, order));
+        if (stamp == null && mayLackTombstones && order.readMicros() != RowOperation.REPLACEMENT_READ_TIME) {
+            throw new RequestException(
+                    RequestException.Kind.INVALID,
+                    "The copy could restore removed elements, because a list has reached the limit of "
+                            + MAX_TOMBSTONE_COUNT + " tombstones for earlier copies; use compare --fix for this row");
+        }
         return stamp != null && !stamp.isOfCurrentWrite();
+    }
+
+    private byte[] takeNextKey(byte[] value, WriteOrder order) {
+        long micros = order.timestamp().micros();
+        long hash = Hashes.hashBytes(value);
+        return createKey(micros, hash, usedCounts.merge(createKey(micros, hash, 0), 1, Integer::sum) - 1);
+    }
+
+    private void putTombstone(byte[] key, WriteOrder order) {
+        if (!order.isFormat3() && stamps.size() < MAX_TOMBSTONE_COUNT) {
+            stamps.putIfAbsent(key, order.createTombstoneStamp());
+        }
     }
 
     void removeMatchingTombstones(Predicate<Stamp> isRemoved) {
         stamps.values().removeIf(isRemoved);
+        mayLackTombstones &= !stamps.isEmpty();
     }
 
     void appendTombstones(List<ElementStamps.Tombstone> output) {
@@ -85,10 +127,13 @@ final class CopyTombstones {
         stamps.forEach((key, stamp) -> output.add(new ElementStamps.Tombstone(key, stamp)));
     }
 
-    private static byte[] createKey(long elementMicros, byte[] value) {
-        return new ByteWriter()
-                .writeLong(elementMicros)
-                .writeLong(Hashes.hashBytes(value))
-                .finishArray();
+    /** Omits the ordinal 0. */
+    private static byte[] createKey(long elementMicros, long hash, int ordinal) {
+        ByteWriter key = new ByteWriter().writeLong(elementMicros).writeLong(hash);
+        return (ordinal == 0 ? key : key.writeInt(ordinal)).finishArray();
+    }
+
+    private static int getOrdinal(byte[] key) {
+        return key.length == ORDINAL_OFFSET ? 0 : ByteBuffer.wrap(key).getInt(ORDINAL_OFFSET);
     }
 }

@@ -296,7 +296,7 @@ final class ElementEditor {
         if (isList) {
             entries.removeIf(entry -> {
                 byte[] value = requireNonNull(entry.value());
-                return matchStoredElement(value, order) != CopiedElements.NO_MATCH || hasCopyTombstone(value, order);
+                return matchStoredElement(value, order) != CopiedElements.NO_MATCH || takeCopyTombstone(value, order);
             });
         }
         return entries;
@@ -307,7 +307,7 @@ final class ElementEditor {
         for (Entry entry : decodeEntries(list).reversed()) {
             byte[] value = requireNonNull(entry.value());
             int storedIndex = matchStoredElement(value, order);
-            if (storedIndex == CopiedElements.NO_MATCH && !hasCopyTombstone(value, order)) {
+            if (storedIndex == CopiedElements.NO_MATCH && !takeCopyTombstone(value, order)) {
                 byte[] key = Values.encodeInt(- ++prependedCount);
                 putElement(key, value, order, valueStamp);
                 if (order.isCopy()) {
@@ -346,10 +346,8 @@ final class ElementEditor {
         return copiedElements.matchElement(value, order);
     }
 
-    private boolean hasCopyTombstone(byte[] value, WriteOrder order) {
-        return order.isCopy()
-                && !order.isFormat3()
-                && copyTombstones.containsElement(order.timestamp().micros(), value);
+    private boolean takeCopyTombstone(byte[] value, WriteOrder order) {
+        return order.isCopy() && !order.isFormat3() && copyTombstones.takeTombstone(value, order);
     }
 
     private void addElements(List<Entry> entries, WriteOrder order, Stamp valueStamp) {

@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 
@@ -42,7 +43,9 @@ final class RowDependence {
             case RowOperation.Upsert upsert ->
                 !upsert.elementUpdates().isEmpty()
                         && upsert.elementUpdates().stream()
-                                .anyMatch(update -> PendingDeleteMask.namesListIndex(table, update));
+                                .anyMatch(update -> PendingDeleteMask.namesListIndex(table, update)
+                                        || (update.kind() == ElementUpdate.Kind.PREPEND
+                                                && upsert.readMicros() != RowOperation.NO_READ_TIME));
             case RowOperation.DeleteRow deletion -> table.isStaticClustering(deletion.clustering());
             case RowOperation.DeleteRange _ -> true;
             case RowOperation.Timestamped statement -> mayRowsRefuseOperation(table, statement.operation());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
@@ -88,6 +89,21 @@ final class RowDependenceTest {
 
         wideRange.writeRows(3, row -> WideRange.assignBlobs(row, 1, 1));
         assertThat(wideRange.lastBatch.rowDependentIds()).hasSize(1);
+    }
+
+    @Test
+    void copyOfAListDependsOnItsStoredTombstones() {
+        assertThat(isRowDependent(encodePrepend(RowOperation.NO_READ_TIME))).isFalse();
+        assertThat(isRowDependent(encodePrepend(TestRange.NOW_MICROS))).isTrue();
+    }
+
+    private byte[] encodePrepend(long readMicros) {
+        var prepend = ExtendedRange.updateElements(
+                0, ExtendedRange.WAYPOINTS, ElementUpdate.Kind.PREPEND, null, ExtendedRange.encodeTexts("a"));
+        return range.encodeWrite(
+                WriteTimestamp.ofExplicit(5),
+                new RowOperation.Upsert(
+                        prepend.clustering(), false, List.of(), prepend.elementUpdates(), 0, readMicros));
     }
 
     private boolean isRowDependent(RowOperation operation) {
