@@ -11,6 +11,6 @@
 **Rejected.** Accepting overtaken writes within a window: several paths would also reorder a client's pipelined writes.
 
 **Test.** `BrokenLinkTest.writesToOneLeaderShareARelayUntilItFails`. Its first version also cut the link from the relay to the leader, and one range then had no reachable leader.
-That is probably the documented wait after a voter's exclusion, but was not investigated. The test now drops only the relayed requests.
+That is [the wait after a voter's exclusion](second-broken-link-stalls-range.md). The test now drops only the relayed requests.
 
 **Cost.** One node relays all of a shard's writes to that leader.

@@ -335,7 +335,7 @@ public final class ShardCoordinator {
         calls.listCalls(call -> ranges.get(call.getRange())
                         && call.getOperation().isWrite()
                         && call.getAttemptCount() > 0
-                        && call.getTargetId() != leaderId)
+                        && (call.getTargetId() != leaderId || call.getDestinationId() != leaderId))
                 .forEach(call -> startAttempt(call, leaderId));
     }
 

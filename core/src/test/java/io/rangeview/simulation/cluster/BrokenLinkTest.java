@@ -3,13 +3,18 @@ package io.rangeview.simulation.cluster;
 import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.InternalCommand;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +67,52 @@ final class BrokenLinkTest {
         cluster.writeRows(coordinator, ROW_COUNT, 2, 10);
     }
 
+    @Test
+    @ExpectedFailure(message = "[failed reads of the connected majority]")
+    void twoConnectedNodesServeAfterBothLinksOfTheThirdBreakInTurn() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 16);
+        breakLink(cluster, cluster.getMachine(0), cluster.getMachine(1));
+        assertThat(ClusterFixtures.listFailedReads(cluster, cluster.getMachine(2), Shipments.TABLE))
+                .isEmpty();
+
+        breakLink(cluster, cluster.getMachine(2), cluster.getMachine(1));
+
+        assertThat(ClusterFixtures.listFailedReads(cluster, cluster.getMachine(2), Shipments.TABLE))
+                .as("failed reads of the connected majority")
+                .isEmpty();
+    }
+
+    @Test
+    void relayedWritePrecedesLaterOnesOnceItsRelayIsTheLeader() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
+        Machine leader = ClusterFixtures.findMachine(
+                cluster, cluster.getMachine(0).getMetadata().ranges().getFirst().preferredLeaderId());
+        Machine coordinator = ClusterFixtures.listOthers(cluster, leader).getFirst();
+        Machine relay = ClusterFixtures.listOthers(cluster, leader).getLast();
+        breakLink(cluster, coordinator, leader);
+        cluster.writeRows(coordinator, 1, 0, 10);
+        var transfer = new InternalCommand.SetPreferredLeader(0, getNodeId(relay));
+        AtomicBoolean isAnnounced = new AtomicBoolean();
+        cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, _) -> {
+            if (channel == Channel.LEADERS && senderId == getNodeId(relay)) {
+                isAnnounced.set(true);
+            }
+            return channel == Channel.REQUEST && receiverId == getNodeId(leader);
+        });
+        cluster.waitFor(cluster.call(relay, node -> node.getMetadataService().submit(transfer)));
+        List<CompletableFuture<Void>> relayedWrites = new ArrayList<>();
+        for (int id = 1; id < 1000 && !isAnnounced.get(); id++) {
+            relayedWrites.add(cluster.startWrite(coordinator, id, List.of(ShipmentCluster.createUpsert(0, 1, 10))));
+            cluster.runFor(Duration.ofMillis(50));
+        }
+        assertThat(isAnnounced).isTrue();
+        cluster.runFor(Duration.ofMillis(5));
+
+        cluster.writeRows(coordinator, 1, 2, 10);
+
+        assertThat(relayedWrites.getLast()).isCompleted();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void bothEndsServeAllRanges(int nodeCount) {
@@ -93,5 +144,10 @@ final class BrokenLinkTest {
         cluster.assertConvergence(ROW_COUNT);
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
                 .containsOnly(5);
+    }
+
+    private static void breakLink(ShipmentCluster cluster, Machine first, Machine second) {
+        cluster.getCluster().getNetwork().partition(List.of(first.getAddress()), List.of(second.getAddress()));
+        cluster.runFor(Duration.ofSeconds(20));
     }
 }
