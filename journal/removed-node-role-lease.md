@@ -20,3 +20,13 @@ a lease only while it reaches a majority of some range or of the metadata group.
 
 **Cost.** Removing a dead node no longer ends the wait for its lease. Under a raised `max_staleness`, revocations are committed but get
 `WriteTimeout` for that long. One more field in `VersionReport`. Nodes that form no majority refuse stored roles after one lease, as an isolated node does.
+
+## Why a former majority stays open
+
+| Attempt | Result in `RevocationTest` |
+| --- | --- |
+| A peer grants a lease only while it reaches all members | `liveNodesThatARecoveryExcludedDoNotRenewEachOthersLeases` passes, but one dead node would lock out every stored role. `rolesWorkWithoutAMetadataMajorityAlsoAfterARestart` fails |
+| The barrier never passes over two or more nodes that were removed in their absence | That test's drop times out, and so does the one in `removedNodesDoNotRenewEachOthersLeases`. After a real loss of two nodes, no revocation would succeed until their addresses are reused |
+
+**No rule satisfies both sides.** Of nodes A, B and C, A is cut off and recovered. B and C get the same inputs as if A had died, so they must serve stored roles without a time limit.
+A gets the same inputs as if B and C had died, which the operator has asserted, so it must acknowledge a drop. No message passes between the two sides. Only stopping B and C separates the cases.

@@ -25,3 +25,13 @@ a round trip to each. The first version asked any one peer, but nodes on one hos
 
 **Cost.** Those requests without a driver timestamp take one more round trip, to over half of the nodes, which concurrent requests share. They wait for up to 1.5 s when their node has just lost the majority. On such a node, a new connection
 whose client clock is ahead is refused earlier by that amount. A read has one more field on the wire.
+
+## Why a dropped role stays open
+
+**Attempt.** A lease counted only while the node reached a peer. `RevocationTest.nodeWhoseClocksStoppedDuringAPauseDoesNotHonourADroppedRole` still failed, because
+a resumed node's connections time out by the same clocks. `dropIsNotAcknowledgedDuringTheLeaseOfARemovedNode` failed too, since an isolated node lost its lease at once.
+
+**No local rule exists.** In one run, a node is cut off at time T, and a request arrives just after. It must be served under the lease. In a second run, the node stops at T with both
+clocks, the drop is acknowledged after the lease, and the node resumes cut off and gets the same bytes: the request has no timestamp, or its client was paused too. State and inputs are equal, so the answers are.
+The other nodes cannot tell that pause from a death either. So any fix must end one of two promises: that an isolated node serves view reads for `max_staleness`, or that a
+revocation succeeds while one node is dead. The same two runs apply to old view rows.
