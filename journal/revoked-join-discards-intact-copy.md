@@ -13,8 +13,9 @@ Damage that the scan finds is repaired from the joining node as soon as that run
 
 **Rejected.** A flag for known damage in the node's status: damage that nothing has read yet would still cost the intact copy.
 
-**Limit.** The check and the removal are not atomic. Damage that arises after a range's scan is not seen by it, and if it is detected between the last poll and the start of the new epoch, the override accepts it.
+**Limit.** The check and the removal are not atomic. Damage that arises after a range's scan is not seen by it, and can cost the intact copy. Once detected, it [stops a shrink](shrink-discards-intact-copy.md) that has not begun to change voters, and [the override does not accept it](revocation-accepts-damage.md).
 
 **Tests.** The four `SingleReplicaTest` cases that name the survivor check, `JoiningNodeRemovalTest`, `StatusExchangeTest.pollsEachSurvivorCheckOnItsOwnNode`.
+One of them fails for each of these when it is removed: the scan, the disk's verification, the wait for unconfirmed writes, and the admin API's call.
 
 **Cost.** The removal first reads the copied ranges, at the rate of a restore. A founder that has restarted since the joining node died needs that node or `recover-range`. Status messages have one more list.

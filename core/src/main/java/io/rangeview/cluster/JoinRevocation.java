@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -39,5 +40,27 @@ public record JoinRevocation(ClusterMetadata metadata, Member member) {
             }
         }
         return survivorIds;
+    }
+
+    /** As {@link #findSurvivorIdsByRange}, and also the ranges that keep one replica once all removals by an operator have ended. */
+    public SortedMap<Integer, Long> findLastReplicaIdsByRange() {
+        SortedMap<Integer, Long> replicaIds = findSurvivorIdsByRange();
+        if (!mayShrinkRanges()) {
+            return replicaIds;
+        }
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            List<Long> remainingIds = metadata.getReplicas(range).stream()
+                    .filter(nodeId -> nodeId != member.getId() && !isRemovedByOperator(nodeId))
+                    .toList();
+            if (remainingIds.size() == 1 && metadata.getReplicas(range).size() > 1) {
+                replicaIds.putIfAbsent(range, remainingIds.getFirst());
+            }
+        }
+        return replicaIds;
+    }
+
+    private boolean isRemovedByOperator(long nodeId) {
+        Member other = metadata.findMember(nodeId);
+        return other != null && other.leaveCause() == LeaveCause.OPERATOR;
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders the voters of the Raft group's initial membership in this epoch. The first completed move empties
  *     it: with only the remaining founders listed, one that starts late could elect itself alone
  * @param preferredLeaderId the replica that leads when it is able to
+ * @param requiresIntactFounder a {@link JoinRevocation} started this epoch, so no operator has accepted damaged rows
  */
 public record RangePlacement(
         long version,
@@ -22,7 +23,8 @@ public record RangePlacement(
         List<Long> replicas,
         List<Long> founders,
         @Nullable ReplicaMove move,
-        long preferredLeaderId) {
+        long preferredLeaderId,
+        boolean requiresIntactFounder) {
     /** The replica count of every range in a cluster that has enough nodes. */
     public static final int REPLICA_COUNT = 3;
 
@@ -34,6 +36,16 @@ public record RangePlacement(
     public RangePlacement(
             long version, int epoch, List<Long> replicas, List<Long> founders, @Nullable ReplicaMove move) {
         this(version, epoch, replicas, founders, move, replicas.getFirst());
+    }
+
+    public RangePlacement(
+            long version,
+            int epoch,
+            List<Long> replicas,
+            List<Long> founders,
+            @Nullable ReplicaMove move,
+            long preferredLeaderId) {
+        this(version, epoch, replicas, founders, move, preferredLeaderId, false);
     }
 
     /** Returns whether the node is a replica or the target of the move. */
@@ -75,12 +87,13 @@ public record RangePlacement(
     }
 
     public RangePlacement withPreferredLeader(long nodeId) {
-        return new RangePlacement(version, epoch, replicas, founders, move, nodeId);
+        return new RangePlacement(version, epoch, replicas, founders, move, nodeId, requiresIntactFounder);
     }
 
     /** Returns the next version of this placement, with {@code newMove}. */
     public RangePlacement withMove(@Nullable ReplicaMove newMove) {
-        return new RangePlacement(version + 1, epoch, replicas, founders, newMove, preferredLeaderId);
+        return new RangePlacement(
+                version + 1, epoch, replicas, founders, newMove, preferredLeaderId, requiresIntactFounder);
     }
 
     private static boolean isMajorityLive(List<Long> nodeIds, LongPredicate isLive) {

@@ -5,10 +5,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A former member. Its id can never join again.
  *
- * @param wasAlive true if an operator removed it while it ran, so it should stop; false if it was removed in its
- *     absence, so it should set its data aside and join with a new id
+ * @param wasAlive true if an operator removed it while it ran; false if it was removed in its absence
  * @param info null if release 0.1.0 removed it
  * @param removedAtMillis Unix time; 0 if release 0.1.0 removed it
+ * @param wasJoinRevoked an operator removed it while it was joining
  */
 public record RemovedNode(
-        long id, boolean wasAlive, @Nullable NodeInfo info, long removedAtMillis) {}
+        long id, boolean wasAlive, @Nullable NodeInfo info, long removedAtMillis, boolean wasJoinRevoked) {
+    public RemovedNode(long id, boolean wasAlive, @Nullable NodeInfo info, long removedAtMillis) {
+        this(id, wasAlive, info, removedAtMillis, false);
+    }
+
+    /** Returns whether the node stops when it learns of its removal. Otherwise it sets its data aside and joins with a new id. */
+    public boolean shouldStop() {
+        return wasAlive || wasJoinRevoked;
+    }
+}

@@ -386,6 +386,7 @@ final class Shard {
             public boolean isReadyForPromotion() {
                 BaseReplica replica = member.getReplica();
                 return replica != null
+                        && replica.getSurvivorCheck().prepareShrink()
                         && getRaftGroup().getCommitIndex() - replica.getAppliedIndex() <= MAX_PROMOTION_LAG_ENTRIES
                         && restoreShard.areViewsReadyForPromotion(range);
             }

@@ -340,7 +340,7 @@ final class NodeInstance {
 
     private void observeMembership(NodeIdentity identity, DirectoryOrigin origin, ClusterMetadata metadata) {
         RemovedNode removal = metadata.findRemovedNode(identity.nodeId());
-        if (removal != null && removal.wasAlive()) {
+        if (removal != null && removal.shouldStop()) {
             requestStop(new StopReason.Removed());
         } else if (removal != null) {
             isRemovedAsDead = true;

@@ -12,7 +12,7 @@ public sealed interface StopReason {
     /** A signal asked for it. */
     record Requested() implements StopReason {}
 
-    /** An operator removed the running node from the cluster. */
+    /** An operator removed the running node from the cluster, or revoked its join. */
     record Removed() implements StopReason {}
 
     /** The data is damaged or old, or its node id is no longer a member. Peers must replace it. */

@@ -92,7 +92,12 @@ public final class ClusterClient {
                                 .findFirst()
                                 .map(node -> node.replicaCount() == 0
                                         ? node.address() + " holds no replica; waiting for the views of its successors"
-                                        : node.address() + " still holds " + node.replicaCount() + " replicas"));
+                                        : status.problems().stream()
+                                                .filter(problem ->
+                                                        problem.startsWith("node " + node.address() + " is leaving"))
+                                                .findFirst()
+                                                .orElse(node.address() + " still holds " + node.replicaCount()
+                                                        + " replicas")));
     }
 
     /** Returns the job when it is done, failed or cancelled. */

@@ -176,7 +176,8 @@ public final class MetadataRecovery {
                         old.replicas(),
                         old.founders(),
                         old.move(),
-                        old.preferredLeaderId()))
+                        old.preferredLeaderId(),
+                        old.requiresIntactFounder()))
                 .toList();
         Schema schema = metadata.schema().withGaps(versionGap, tableIdGap);
         return new ClusterMetadata(

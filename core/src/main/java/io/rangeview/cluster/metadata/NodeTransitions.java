@@ -105,7 +105,7 @@ record NodeTransitions(MetadataDraft draft) {
             }
         }
         survivorIds.forEach((range, survivorId) -> new RangeTransitions(draft)
-                .overrideRange(new OverrideRange(range, draft.ranges.get(range).epoch(), survivorId)));
+                .overrideRange(new OverrideRange(range, draft.ranges.get(range).epoch(), survivorId), true));
         replaceMember(member, member.withRemoval(!draft.isReachable(nodeId)));
         return CommandResult.ACCEPTED;
     }
@@ -128,9 +128,10 @@ record NodeTransitions(MetadataDraft draft) {
             return CommandResult.createRefusal("node " + nodeId + " is not a leaving member without ranges");
         }
         boolean wasAlive = member.leaveCause() == LeaveCause.OPERATOR && draft.isReachable(nodeId);
+        boolean wasJoinRevoked = member.leaveCause() == LeaveCause.OPERATOR && member.isJoining();
         draft.members = MetadataDraft.remove(draft.members, member);
         draft.removedNodes = MetadataDraft.append(
-                draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis));
+                draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis, wasJoinRevoked));
         draft.sessions.remove(nodeId);
         completeJoins();
         new JobScheduler(draft).advanceJobs();

@@ -15,13 +15,16 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * <pre>
  * map        list of placements
- * placement  version, epoch (varints), replicas, founders (lists of nodes), preferred leader (node), has move (1), move
+ * placement  version, epoch (varints), replicas, founders (lists of nodes), preferred leader (node), flags (1), move
+ * flags      1 if it has a move, plus 2 if it requires an intact founder
  * move       source, target (nodes), slot (varint), step, reason (1 each)
  * node       its index in order of first use (varint); at that first use, the node id (8) follows
  * </pre>
  */
 final class RangeMapCodec {
     private static final long MISSING = -1;
+    private static final int MOVE_FLAG = 1;
+    private static final int INTACT_FOUNDER_FLAG = 2;
 
     private final Long2LongHashMap indexesByNodeId = new Long2LongHashMap(MISSING);
     private final List<Long> nodeIds = new ArrayList<>();
@@ -41,7 +44,8 @@ final class RangeMapCodec {
         writer.writeList(placement.replicas(), this::writeNode).writeList(placement.founders(), this::writeNode);
         writeNode(placement.preferredLeaderId(), writer);
         ReplicaMove move = placement.move();
-        writer.writeBoolean(move != null);
+        writer.writeByte(
+                (move != null ? MOVE_FLAG : 0) | (placement.requiresIntactFounder() ? INTACT_FOUNDER_FLAG : 0));
         if (move != null) {
             writeNode(move.sourceId(), writer);
             writeNode(move.targetId(), writer);
@@ -55,8 +59,13 @@ final class RangeMapCodec {
         List<Long> replicas = reader.readList(this::readNode);
         List<Long> founders = reader.readList(this::readNode);
         long preferredLeaderId = readNode(reader);
-        ReplicaMove move = reader.readBoolean() ? readMove(reader) : null;
-        return new RangePlacement(version, epoch, replicas, founders, move, preferredLeaderId);
+        int flags = reader.readByte();
+        if ((flags & ~(MOVE_FLAG | INTACT_FOUNDER_FLAG)) != 0) {
+            throw new DecodingException("placement flags must be from 0 to 3, got " + flags);
+        }
+        ReplicaMove move = (flags & MOVE_FLAG) != 0 ? readMove(reader) : null;
+        return new RangePlacement(
+                version, epoch, replicas, founders, move, preferredLeaderId, (flags & INTACT_FOUNDER_FLAG) != 0);
     }
 
     private ReplicaMove readMove(ByteReader reader) {

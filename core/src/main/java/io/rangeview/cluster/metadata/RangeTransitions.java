@@ -119,10 +119,15 @@ record RangeTransitions(MetadataDraft draft) {
                         command.replicas(),
                         placement.founders(),
                         null,
-                        placement.preferredLeaderId()));
+                        placement.preferredLeaderId(),
+                        placement.requiresIntactFounder()));
     }
 
     CommandResult overrideRange(OverrideRange command) {
+        return overrideRange(command, false);
+    }
+
+    CommandResult overrideRange(OverrideRange command, boolean requiresIntactFounder) {
         int range = command.range();
         long survivorId = command.survivorId();
         RangePlacement placement = findPlacement(range);
@@ -151,7 +156,15 @@ record RangeTransitions(MetadataDraft draft) {
         new RestoreTransitions(draft).failLoadedRestores(range);
         List<Long> replicas = List.of(survivorId);
         return setPlacement(
-                range, new RangePlacement(placement.version() + 1, placement.epoch() + 1, replicas, replicas, null));
+                range,
+                new RangePlacement(
+                        placement.version() + 1,
+                        placement.epoch() + 1,
+                        replicas,
+                        replicas,
+                        null,
+                        survivorId,
+                        requiresIntactFounder));
     }
 
     /** A rebuild visits each slot once, so it can skip a replica whose slot has changed. */

@@ -80,9 +80,13 @@ public record Planner(Duration nodeDownTimeout, int maxMovesPerReceiver) {
         }
         Map<Long, DiskUsage> emptyDisks =
                 metadata.members().stream().collect(Collectors.toMap(Member::getId, _ -> DiskUsage.UNLIMITED));
-        MovePlanner movePlanner =
-                new MovePlanner(metadata, new ClusterHealth(Map.of(), List.of(), emptyDisks), Duration.ZERO, 1);
-        return movePlanner.planMoves().isEmpty() && !movePlanner.hasMoves();
+        return !hasPossibleMoves(metadata, new ClusterHealth(Map.of(), List.of(), emptyDisks));
+    }
+
+    /** Returns whether a move can progress, start or be cancelled under {@code health}, now or after the timeouts for its down nodes. */
+    public static boolean hasPossibleMoves(ClusterMetadata metadata, ClusterHealth health) {
+        MovePlanner movePlanner = new MovePlanner(metadata, health, Duration.ZERO, 1);
+        return !movePlanner.planMoves().isEmpty() || movePlanner.hasMoves();
     }
 
     private List<MetadataCommand> planNodeChanges(

@@ -17,8 +17,10 @@ import io.rangeview.table.apply.DigestRebuilder;
 import io.rangeview.table.apply.RangeState;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.row.DriftException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,27 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
         boolean hasPendingDriftReport = DriftReporter.hasPendingReport(store, keyspace);
         StoredRange stored = loadCurrentEpoch();
         return hasPendingDriftReport ? stored.withPendingDriftReport() : stored;
+    }
+
+    /** Changes and returns nothing if {@link #loadRange} would accept damaged or missing rows without an operator's consent. */
+    Optional<StoredRange> loadRangeIfPermitted() {
+        return isOverrideRequired() ? Optional.empty() : Optional.of(loadRange());
+    }
+
+    private boolean isOverrideRequired() {
+        if (!placement.requiresIntactFounder() || !placement.founders().contains(nodeId)) {
+            return false;
+        }
+        SnapshotWriter.recoverStagedChunks(store, keyspace);
+        StoredRange stored = StoredRange.load(store, keyspace);
+        if (stored == null) {
+            return true;
+        }
+        RangeState state = stored.state();
+        return stored.epoch() != placement.epoch()
+                && (state == null
+                        || !Collections.disjoint(
+                                stored.driftedTableIds(), state.getSchema().listBaseTableIds()));
     }
 
     private StoredRange loadCurrentEpoch() {

@@ -267,14 +267,30 @@ public final class ReplicaHost {
                 environment.runtime().nodeId());
         busyRanges.add(range);
         WriteBarrier barrier = getBarrier(range);
-        barrier.runWhenIdle(() -> loadWorkers.submit(loader::loadRange, stored -> {
+        barrier.runWhenIdle(() -> loadWorkers.submit(loader::loadRangeIfPermitted, result -> {
             busyRanges.remove(range);
+            if (result.isEmpty()) {
+                awaitOverride(range, placement);
+                return;
+            }
+            StoredRange stored = result.get();
             members.put(range, new RangeMember(environment, this, keyspace, barrier, stored));
             reconcileRange(range);
             if (stored.state() == null) {
                 startSnapshotTransfers();
             }
         }));
+    }
+
+    /** The range's Raft group stays closed, because the new epoch would discard its log. */
+    private void awaitOverride(int range, RangePlacement placement) {
+        LOGGER.error(
+                "Range {}: this replica was found damaged as remove-node gave up the only other one. It waits for recover-range --keep",
+                range);
+        unopenedRanges.add(range);
+        if (!placement.equals(environment.getMetadata().ranges().get(range))) {
+            reconcileRange(range);
+        }
     }
 
     private void deleteRange(RangeKeyspace keyspace) {

@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.table.changelog.ChangeLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,10 +36,7 @@ public final class SurvivorCheck {
 
     /** Starts a check unless one is running or has a current result. */
     public Result pollResult() {
-        if (replica.getMember().isSuspect()
-                || replica.isDamaged()
-                || replica.getVerifier().hasUnresolvedMismatch()
-                || replica.getSchema().listBaseTableIds().stream().anyMatch(replica::isMarkedAsDrifted)) {
+        if (hasKnownDamage()) {
             return Result.DAMAGED;
         }
         if (!replica.getRaftGroup().isVerified()) {
@@ -52,6 +50,32 @@ public final class SurvivorCheck {
         }
         lastUseNanos = environment.runtime().getNowNanos();
         return result;
+    }
+
+    /**
+     * Returns false while the range's move would leave only this replica, and damage has been found since the check. It starts to replace
+     * rows that a dry run has marked, because no later repair could.
+     */
+    public boolean prepareShrink() {
+        RangePlacement placement = environment.getMetadata().ranges().get(replica.getRange());
+        if (placement.replicas().size() == 1 || placement.getReplicasAfterMove().size() > 1) {
+            return true;
+        }
+        if (hasDriftMarks() && !replica.getMember().isSuspect()) {
+            replica.reportDrift("a dry run has found drift, and the only other replica is leaving");
+        }
+        return !hasKnownDamage();
+    }
+
+    private boolean hasKnownDamage() {
+        return replica.getMember().isSuspect()
+                || replica.isDamaged()
+                || replica.getVerifier().hasUnresolvedMismatch()
+                || hasDriftMarks();
+    }
+
+    private boolean hasDriftMarks() {
+        return replica.getSchema().listBaseTableIds().stream().anyMatch(replica::isMarkedAsDrifted);
     }
 
     private void startCheck() {

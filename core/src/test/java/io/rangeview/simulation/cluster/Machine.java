@@ -256,7 +256,7 @@ final class Machine {
         if (removal == null) {
             node.getLocalStatus().thenAccept(newStatus -> status = newStatus);
             cluster.checkStatus(this);
-        } else if (removal.wasAlive()) {
+        } else if (removal.shouldStop()) {
             if (!isDraining) {
                 isDraining = true;
                 drainDeadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT_NANOS;

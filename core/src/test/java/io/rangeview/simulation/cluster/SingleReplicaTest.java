@@ -11,6 +11,8 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -369,13 +371,7 @@ final class SingleReplicaTest {
         ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
         killSecondNode(cluster);
         assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
-        cluster.allowDrift();
-        WriteSet damage = new WriteSet();
-        damage.delete(
-                Family.ROWS,
-                RowKeys.encodeRowKey(
-                        Shipments.TABLE, List.of(Values.encodeInt(COPIED_ROW_ID)), List.of(Values.encodeInt(0))));
-        cluster.getMachine(0).getDisk().getBaseStore().write(damage);
+        deleteStoredRow(cluster, 0);
 
         // The first check detects the damage. At the second, the replica serves its other tables again.
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -434,6 +430,89 @@ final class SingleReplicaTest {
         IntStream.range(20, 40).forEach(id -> writeRow(cluster, id));
         assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(40);
         assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revocationDoesNotAcceptDamageThatIsDetectedAfterTheSurvivorCheck(boolean isDryRun) {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        Machine founder = cluster.getMachine(0);
+        deleteStoredRow(cluster, 0);
+        if (isDryRun) {
+            runDryRun(cluster);
+        }
+        killSecondNode(cluster);
+        assertThat(checkFounder(cluster)).containsOnlyOnce(SurvivorCheck.Result.DAMAGED);
+
+        removeNode(cluster, 1);
+
+        List<Integer> refusedRanges = listRefusedRanges(cluster);
+        assertThat(refusedRanges).as("refused ranges").hasSize(1);
+        founder.getProcess().kill();
+        cluster.startMachine(founder);
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(listRefusedRanges(cluster)).isEqualTo(refusedRanges);
+
+        var override = new MetadataCommand.OverrideRange(refusedRanges.getFirst(), 1, getNodeId(founder), true);
+        cluster.callNode(0, node -> node.getMetadataService().submit(override));
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(19);
+        assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(19);
+    }
+
+    @Test
+    void shrinkFirstRestoresARemainingReplicaThatADryRunHasMarked() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        deleteStoredRow(cluster, 0);
+        runDryRun(cluster);
+
+        removeNode(cluster, 1);
+
+        assertFounderServesAlone(cluster, 20);
+    }
+
+    @Test
+    void joiningNodeThatWasRemovedDuringAPauseDoesNotJoinAgain() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        Machine added = cluster.getMachine(1);
+        added.getProcess().pause();
+        cluster.runFor(Duration.ofSeconds(10));
+        removeNode(cluster, 1);
+
+        added.getProcess().resume();
+        cluster.waitUntil(
+                "the node stops or joins",
+                Duration.ofSeconds(60),
+                () -> added.isRetired()
+                        || cluster.getMachine(0).getMetadata().members().size() > 1);
+
+        assertFounderServesAlone(cluster, 20);
+    }
+
+    private static void deleteStoredRow(ScriptedCluster cluster, int machineIndex) {
+        cluster.allowDrift();
+        WriteSet damage = new WriteSet();
+        damage.delete(
+                Family.ROWS,
+                RowKeys.encodeRowKey(
+                        Shipments.TABLE, List.of(Values.encodeInt(COPIED_ROW_ID)), List.of(Values.encodeInt(0))));
+        cluster.getMachine(machineIndex).getDisk().getBaseStore().write(damage);
+    }
+
+    private static void runDryRun(ScriptedCluster cluster) {
+        var command = new MetadataCommand.StartJob(
+                new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 3, true));
+        cluster.callNode(0, node -> node.getMetadataService().submit(command));
+        cluster.runFor(Duration.ofSeconds(30));
+    }
+
+    private static List<Integer> listRefusedRanges(ScriptedCluster cluster) {
+        return IntStream.range(0, 4)
+                .filter(range -> catchThrowableOfType(
+                                CompletionException.class, () -> countRows(cluster, Shipments.TABLE, range))
+                        != null)
+                .boxed()
+                .toList();
     }
 
     private static void killSecondNode(ScriptedCluster cluster) {

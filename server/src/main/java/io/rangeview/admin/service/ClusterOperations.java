@@ -54,7 +54,7 @@ final class ClusterOperations {
                                 .findSurvivorIdsByRange()
                                 .isEmpty()
                         : !node.isReachable(candidate.getId()));
-        checkSurvivorsAreIntact(new JoinRevocation(metadata, member).findSurvivorIdsByRange(), address);
+        checkSurvivorsAreIntact(new JoinRevocation(metadata, member).findLastReplicaIdsByRange(), address);
         metadataAccess.submitCommand(new MetadataCommand.RemoveNode(member.getId()));
         return new RemovalResponse("node " + address + " (id " + member.getId() + ") is leaving", member.getId());
     }

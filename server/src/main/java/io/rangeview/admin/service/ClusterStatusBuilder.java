@@ -6,17 +6,22 @@ import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.admin.ClusterStatus.ViewSummary;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.Planner;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.DiskStallDetector;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.Store;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -98,6 +103,7 @@ final class ClusterStatusBuilder {
                         + " is up, but has no connection to the node that reports this; repair that link"));
         nodes.forEach(this::checkDiskSpace);
         nodes.forEach(this::checkClock);
+        checkRemovals(nodes);
         List<RangeSummary> ranges = IntStream.range(0, metadata.ranges().size())
                 .mapToObj(this::summarizeRange)
                 .toList();
@@ -294,6 +300,35 @@ final class ClusterStatusBuilder {
             problems.add("node " + node.address() + " copies no range and builds no view, because its disk has only "
                     + (node.freeDiskBytes() >> 20) + " MiB free");
         }
+    }
+
+    private void checkRemovals(List<NodeSummary> nodes) {
+        List<NodeSummary> leavingNodes = nodes.stream()
+                .filter(node ->
+                        node.live() && node.replicaCount() > 0 && node.state().equals(MemberState.LEAVING.name()))
+                .toList();
+        if (!leavingNodes.isEmpty() && !Planner.hasPossibleMoves(metadata, estimateHealth())) {
+            leavingNodes.forEach(
+                    node -> problems.add(
+                            "node " + node.address()
+                                    + " is leaving, but no replica can move; start the nodes that are down, add disk space or a node, or also remove the JOINING nodes"));
+        }
+    }
+
+    /** Derives from the statuses what the metadata leader plans with. */
+    private ClusterHealth estimateHealth() {
+        Map<Long, Duration> downDurations = new HashMap<>();
+        Map<Long, DiskUsage> diskUsages = new HashMap<>();
+        for (Member member : metadata.members()) {
+            NodeStatus status = statuses.get(member.getId());
+            if (status == null || status.isDiskStalled()) {
+                downDurations.put(member.getId(), Duration.ZERO);
+            } else {
+                long freeBytes = Math.max(0, status.freeDiskBytes() - Store.DISK_RESERVE_BYTES);
+                diskUsages.put(member.getId(), new DiskUsage(freeBytes, status.diskBytes()));
+            }
+        }
+        return new ClusterHealth(downDurations, List.of(), diskUsages);
     }
 
     private void checkClock(NodeSummary node) {

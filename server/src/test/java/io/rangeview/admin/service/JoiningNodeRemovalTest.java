@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Node 2 is joining and dead, and shares both ranges with node 1 alone. */
+/** Node 2 is joining, and shares both ranges with node 1. */
 final class JoiningNodeRemovalTest {
     private final FakeNode node = new FakeNode();
     private final ClusterOperations operations = new ClusterOperations(node, new MetadataAccess(node));
@@ -32,6 +32,32 @@ final class JoiningNodeRemovalTest {
         operations.removeNode("127.0.0.2");
 
         assertThat(node.commands).containsExactly(new MetadataCommand.RemoveNode(2));
+    }
+
+    @Test
+    void checksTheLastOfThreeReplicasIfTheSecondIsLeaving() {
+        node.members.set(1, node.members.get(1).withJoining(true));
+        node.members.set(2, node.members.get(2).withJoining(true).withRemoval(false));
+        node.checkResultsByRange = Map.of(0, SurvivorCheck.Result.INTACT, 1, SurvivorCheck.Result.DAMAGED);
+
+        assertThatThrownBy(() -> operations.removeNode("127.0.0.2"))
+                .hasMessageContaining("the other replica of range 1 is damaged");
+        assertThat(node.commands).isEmpty();
+    }
+
+    @Test
+    void statusNamesARemovalForWhichNoNodeHasSpace() {
+        node.replicas = List.of(1L, 2L);
+        node.members.set(1, node.members.get(1).withJoining(true).withRemoval(false));
+        node.members.set(2, node.members.get(2).withJoining(true));
+
+        assertThat(operations.getStatus().problems())
+                .singleElement()
+                .asString()
+                .startsWith("node 127.0.0.2 is leaving, but no replica can move");
+
+        node.members.set(2, node.members.get(2).withRemoval(false));
+        assertThat(operations.getStatus().problems()).isEmpty();
     }
 
     @Test
