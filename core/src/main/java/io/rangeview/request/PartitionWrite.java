@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.schema.Tokens;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditions null for an unconditional write
  * @param resendHash 0, or what identifies the write if a driver sends it again. It is encoded in the write's id, not here
  * @param batchRank null except in a part of a logged batch
+ * @param ttlStartSeconds for a part that is being delivered, the cluster time at which its batch was logged; otherwise 0
  */
 public record PartitionWrite(
         int tableId,
@@ -27,7 +29,8 @@ public record PartitionWrite(
         boolean isRefusable,
         @Nullable Conditions conditions,
         long resendHash,
-        @Nullable BatchRank batchRank)
+        @Nullable BatchRank batchRank,
+        long ttlStartSeconds)
         implements Encodable {
 
     /** The largest encoded write. */
@@ -35,6 +38,7 @@ public record PartitionWrite(
 
     private static final int CONDITIONS_FLAG = 1;
     private static final int BATCH_RANK_FLAG = 2;
+    private static final int TTL_START_FLAG = 4;
 
     public PartitionWrite(
             int tableId,
@@ -43,7 +47,7 @@ public record PartitionWrite(
             List<RowOperation> operations,
             WriteTimestamp timestamp,
             boolean isRefusable) {
-        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0, null);
+        this(tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, null, 0, null, 0);
     }
 
     /** Returns a conditional write. It stores the leader's time, and its timestamp only orders it within its writer. */
@@ -57,36 +61,85 @@ public record PartitionWrite(
                 isRefusable,
                 newConditions,
                 resendHash,
-                batchRank);
+                batchRank,
+                ttlStartSeconds);
     }
 
     public PartitionWrite withResendHash(long hash) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, hash, batchRank);
+                tableId,
+                schemaVersion,
+                partitionKey,
+                operations,
+                timestamp,
+                isRefusable,
+                conditions,
+                hash,
+                batchRank,
+                ttlStartSeconds);
     }
 
     public PartitionWrite withBatchRank(@Nullable BatchRank rank) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, timestamp, isRefusable, conditions, resendHash, rank);
-    }
-
-    public PartitionWrite withoutOperations() {
-        return new PartitionWrite(
                 tableId,
                 schemaVersion,
                 partitionKey,
-                List.of(),
+                operations,
                 timestamp,
                 isRefusable,
                 conditions,
                 resendHash,
-                batchRank);
+                rank,
+                ttlStartSeconds);
+    }
+
+    public PartitionWrite withoutOperations() {
+        return withOperations(List.of(), 0);
+    }
+
+    public PartitionWrite withTtlStart(long startMicros) {
+        return withOperations(operations, TimeUnit.MICROSECONDS.toSeconds(startMicros));
+    }
+
+    /** Returns the write whose TTLs count from {@code nowMicros}. */
+    public PartitionWrite withRemainingTtls(long nowMicros) {
+        long elapsedSeconds = TimeUnit.MICROSECONDS.toSeconds(nowMicros) - ttlStartSeconds;
+        return ttlStartSeconds == 0 || elapsedSeconds <= 0
+                ? this
+                : withOperations(
+                        operations.stream()
+                                .map(operation -> operation.reduceTtl(elapsedSeconds))
+                                .toList(),
+                        0);
+    }
+
+    private PartitionWrite withOperations(List<RowOperation> newOperations, long newTtlStartSeconds) {
+        return new PartitionWrite(
+                tableId,
+                schemaVersion,
+                partitionKey,
+                newOperations,
+                timestamp,
+                isRefusable,
+                conditions,
+                resendHash,
+                batchRank,
+                newTtlStartSeconds);
     }
 
     /** Returns this write as a part of a logged batch. */
     public PartitionWrite toBatchPart(WriteTimestamp newTimestamp) {
         return new PartitionWrite(
-                tableId, schemaVersion, partitionKey, operations, newTimestamp, false, null, 0, batchRank);
+                tableId,
+                schemaVersion,
+                partitionKey,
+                operations,
+                newTimestamp,
+                false,
+                null,
+                0,
+                batchRank,
+                ttlStartSeconds);
     }
 
     public long computeToken() {
@@ -100,12 +153,17 @@ public record PartitionWrite(
         writer.writeList(operations, RowOperation::writeTo);
         timestamp.writeTo(writer);
         writer.writeBoolean(isRefusable)
-                .writeByte((conditions == null ? 0 : CONDITIONS_FLAG) | (batchRank == null ? 0 : BATCH_RANK_FLAG));
+                .writeByte((conditions == null ? 0 : CONDITIONS_FLAG)
+                        | (batchRank == null ? 0 : BATCH_RANK_FLAG)
+                        | (ttlStartSeconds == 0 ? 0 : TTL_START_FLAG));
         if (conditions != null) {
             conditions.writeTo(writer);
         }
         if (batchRank != null) {
             batchRank.writeTo(writer);
+        }
+        if (ttlStartSeconds != 0) {
+            writer.writeVarLong(ttlStartSeconds);
         }
     }
 
@@ -126,6 +184,7 @@ public record PartitionWrite(
                 isRefusable,
                 (flags & CONDITIONS_FLAG) != 0 ? Conditions.readFrom(reader) : null,
                 0,
-                (flags & BATCH_RANK_FLAG) != 0 ? BatchRank.readFrom(reader) : null);
+                (flags & BATCH_RANK_FLAG) != 0 ? BatchRank.readFrom(reader) : null,
+                (flags & TTL_START_FLAG) != 0 ? reader.readVarLong() : 0);
     }
 }

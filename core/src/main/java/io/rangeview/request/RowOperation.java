@@ -124,6 +124,24 @@ public sealed interface RowOperation extends Encodable {
         }
     }
 
+    /** Returns this operation with {@code elapsedSeconds} less of its TTL, if it has one. At least one second remains. */
+    default RowOperation reduceTtl(long elapsedSeconds) {
+        return switch (this) {
+            case Upsert upsert
+            when upsert.ttlSeconds() != 0 ->
+                new Upsert(
+                        upsert.clustering(),
+                        upsert.isInsert(),
+                        upsert.assignments(),
+                        upsert.elementUpdates(),
+                        Math.clamp(upsert.ttlSeconds() - elapsedSeconds, 1, MAX_TTL_SECONDS),
+                        upsert.readMicros());
+            case Timestamped timestamped ->
+                new Timestamped(timestamped.micros(), timestamped.operation().reduceTtl(elapsedSeconds));
+            default -> this;
+        };
+    }
+
     static RowOperation readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return tag == TIMESTAMPED_TAG

@@ -143,7 +143,7 @@ final class RowAccessCollector {
             mayDeleteValue |= !storesValue;
             storedMask |= storesValue ? RowAccess.getColumnBit(assignment.columnId()) : 0;
         }
-        // A TTL counts from the write's own entry, so it ends after every condition that has overtaken the write.
+        // A TTL ends after the write's own entry, and so after every condition that has overtaken the write.
         boolean mayRemoveRow = mayDeleteValue && !setsLiveness;
         long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
         long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;

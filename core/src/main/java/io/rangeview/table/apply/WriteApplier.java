@@ -251,7 +251,7 @@ final class WriteApplier {
         }
         partition.includeEarlierDeletes(deleteMask);
         try {
-            partition.applyWrite(write, command.kind(), order);
+            partition.applyWrite(write.withRemainingTtls(command.leaderTimeMicros()), command.kind(), order);
         } catch (RequestException refusal) {
             if (faults.consumeSkippedWrite()) {
                 return skipWrite(command.id());

@@ -82,14 +82,15 @@ public final class BatchLog {
         return writer.toByteArray();
     }
 
-    /** Returns the parts of a record. Those without a timestamp all get the time at which the batch was logged. */
+    /** Returns the parts of a record. The time at which the batch was logged starts their TTLs, and is their timestamp if they have none. */
     public static List<PartitionWrite> decodeParts(byte[] record) {
         ByteReader reader = new ByteReader(record);
         CellSection.readFrom(reader);
         WriteTimestamp logTime = new WriteTimestamp(WriteTimestamp.Source.NONE, reader.readLong(), 0);
         return LoggedBatch.readFrom(reader).parts().stream()
                 .map(part -> part.toBatchPart(
-                        part.timestamp().source() == WriteTimestamp.Source.NONE ? logTime : part.timestamp()))
+                                part.timestamp().source() == WriteTimestamp.Source.NONE ? logTime : part.timestamp())
+                        .withTtlStart(logTime.micros()))
                 .toList();
     }
 }

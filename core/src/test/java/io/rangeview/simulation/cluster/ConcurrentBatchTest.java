@@ -118,7 +118,8 @@ final class ConcurrentBatchTest {
                         false,
                         null,
                         RESEND_HASH,
-                        null))
+                        null,
+                        0))
                 .toList();
         cluster.callNode(0, node -> node.getDatabase().writeBatch(batch));
         if (failsCheck) {

@@ -4,15 +4,18 @@ import static io.rangeview.request.ElementUpdate.Kind.ADD;
 import static io.rangeview.request.ElementUpdate.Kind.SET;
 import static io.rangeview.table.apply.ExtendedRange.STOP;
 import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
+import static io.rangeview.table.apply.ExtendedRange.assignText;
 import static io.rangeview.table.apply.ExtendedRange.createWrite;
 import static io.rangeview.table.apply.ExtendedRange.encodeTexts;
 import static io.rangeview.table.apply.ExtendedRange.insert;
 import static io.rangeview.table.apply.ExtendedRange.updateElements;
+import static io.rangeview.table.apply.ExtendedRange.withTtl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
@@ -22,9 +25,12 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.BatchLog;
 import io.rangeview.table.internal.InternalTables;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BatchLogTest {
     private static final PartitionWrite APPEND =
@@ -52,6 +58,24 @@ final class BatchLogTest {
                 .hasSize(2)
                 .allMatch(outcome -> outcome.failure() == null);
         assertThat(range.listRecords(InternalTables.BATCH_LOG_ID)).isEmpty();
+        range.checkDigestsAndView();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 60", "45, 15", "90, 1"})
+    void ttlsOfADelayedPartCountFromTheLoggingOfItsBatch(int delaySeconds, String expectedTtl) {
+        PartitionWrite part = createWrite(
+                WriteTimestamp.NONE,
+                withTtl(60, assignText(1, TestRange.DEPOT, "expiring")),
+                new RowOperation.Timestamped(5, withTtl(60, assignText(2, TestRange.DEPOT, "expiring"))),
+                assignText(3, TestRange.DEPOT, "permanent"));
+        byte[] record = BatchLog.encodeRecord(range.getNowMicros(), new LoggedBatch(List.of(part)));
+
+        range.advanceTime(Duration.ofSeconds(delaySeconds));
+        range.write(WriteKind.BATCH_PART, BatchLog.decodeParts(record).getFirst());
+
+        assertThat(range.readRows(false, ReadRequest.Selector.Kind.TTL, TestRange.DEPOT))
+                .containsExactly(expectedTtl, expectedTtl, "null");
         range.checkDigestsAndView();
     }
 
