@@ -31,6 +31,9 @@ final class ClientClock {
     /** Covers the error of the cluster time, and is less than a commit and the two hops to and from a client. */
     private static final int MIN_UNCERTAINTY_MICROS = 500;
 
+    /** A stalled generator adds 1 for each request of its session. The Python driver needs longer to issue a request. */
+    private static final long MAX_STALLED_STEP_MICROS = 10;
+
     private Window currentWindow = new Window();
     private Window previousWindow = new Window();
     private long nextSampleMicros = Long.MIN_VALUE;
@@ -42,6 +45,9 @@ final class ClientClock {
     private long lastTimestampMicros;
     private long lastArrivalMicros;
     private long firstArrivalMicros = Long.MAX_VALUE;
+
+    /** The least arrival time minus timestamp since the last stalled timestamp, or {@link Long#MIN_VALUE} without one. */
+    private long stallOffsetMicros = Long.MIN_VALUE;
 
     private static final class Window {
         long minOffsetMicros = Long.MAX_VALUE;
@@ -56,6 +62,24 @@ final class ClientClock {
         hasSingleClock = true;
     }
 
+    /**
+     * After a fast clock is corrected, a monotonic generator stalls until the clock has caught up. Timestamps in the future that barely
+     * advance therefore show a new offset, and no delay. A silence of over 2 s may hide a delay, and so remains one.
+     *
+     * <p>Call this before {@link #addRequest}, unless the request may be of one burst with its predecessor.
+     *
+     * @param ageMicros this node's time minus {@code timestampMicros}
+     */
+    void detectStall(long timestampMicros, long monotonicMicros, long ageMicros) {
+        long stepMicros = timestampMicros - lastTimestampMicros;
+        if (ageMicros < 0
+                && stepMicros > 0
+                && stepMicros <= MAX_STALLED_STEP_MICROS
+                && estimateDelayWithoutStallMicros(timestampMicros, monotonicMicros) <= ClusterClock.TOLERANCE_MICROS) {
+            stallOffsetMicros = monotonicMicros - timestampMicros;
+        }
+    }
+
     /** Records a request that arrived at {@code monotonicMicros} of this node. */
     void addRequest(long timestampMicros, long monotonicMicros) {
         isOffsetConfirmed = isOffsetConfirmed || isArrivingInRealTime(timestampMicros, monotonicMicros);
@@ -66,6 +90,7 @@ final class ClientClock {
             countSample(monotonicMicros);
         }
         currentWindow.minOffsetMicros = Math.min(currentWindow.minOffsetMicros, monotonicMicros - timestampMicros);
+        stallOffsetMicros = Math.min(stallOffsetMicros, monotonicMicros - timestampMicros);
         currentWindow.hasPipelined |= unansweredCount++ > 0;
     }
 
@@ -99,6 +124,14 @@ final class ClientClock {
         return monotonicMicros
                 - timestampMicros
                 - Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
+    }
+
+    /** As {@link #estimateDelayMicros}, without the part that {@link #detectStall} has explained. */
+    long estimateDelayWithoutStallMicros(long timestampMicros, long monotonicMicros) {
+        long delayMicros = estimateDelayMicros(timestampMicros, monotonicMicros);
+        return stallOffsetMicros == Long.MIN_VALUE
+                ? delayMicros
+                : Math.min(delayMicros, monotonicMicros - timestampMicros - stallOffsetMicros);
     }
 
     /** Returns the issue time of the request that was just added, which arrived at {@code clusterMicros}. */

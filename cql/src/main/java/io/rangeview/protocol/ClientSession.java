@@ -142,21 +142,22 @@ final class ClientSession {
     private void executeStatement(FrameHeader header, Message request) {
         long arrivalNanos = System.nanoTime();
         if (request instanceof StatementRequest && server.statements().isReadOnly(request)) {
-            ClientState arrivalClient = requests.startRequest(request, client);
+            ClientState arrivalClient = requests.startRequest(header.streamId(), request, client);
             readWindow.submitRead(
                     header.streamId(),
                     () -> dispatchAfterPauseCheck(header, request, arrivalClient, arrivalNanos),
                     cause -> {
-                        requests.finishRequest(request);
+                        requests.finishRequest(header.streamId(), request);
                         refuseStatement(header, cause);
                     });
         } else if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
                 && server.database().refuseIfOverloaded(true)) {
             refuseStatement(header, "the node has reached its limit of unfinished writes");
         } else if (client.roleName() != null && !client.isSuperuser()) {
-            dispatchAfterPauseCheck(header, request, requests.startRequest(request, client), arrivalNanos);
+            dispatchAfterPauseCheck(
+                    header, request, requests.startRequest(header.streamId(), request, client), arrivalNanos);
         } else {
-            dispatchStatement(header, request, requests.startRequest(request, client), arrivalNanos);
+            dispatchStatement(header, request, requests.startRequest(header.streamId(), request, client), arrivalNanos);
         }
     }
 
@@ -192,7 +193,7 @@ final class ClientSession {
             @Nullable Object result,
             @Nullable Throwable failure) {
         int streamId = header.streamId();
-        requests.finishRequest(request);
+        requests.finishRequest(streamId, request);
         readWindow.recordResponse(
                 streamId, result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0);
         try {

@@ -77,8 +77,9 @@ final class LateRequestDetector {
         if (pauseDelayMicros <= ClusterClock.TOLERANCE_MICROS && !mayHideDelay) {
             clientClock.confirmOffset();
         }
-        long connectionDelayMicros =
-                mayHideDelay ? ageMicros : clientClock.estimateDelayMicros(timestampMicros, monotonicMicros);
+        long connectionDelayMicros = mayHideDelay
+                ? ageMicros
+                : clientClock.estimateDelayWithoutStallMicros(timestampMicros, monotonicMicros);
         if (clientClock.isOffsetConfirmed()) {
             pauseDelayMicros = Math.min(pauseDelayMicros, connectionDelayMicros);
         }

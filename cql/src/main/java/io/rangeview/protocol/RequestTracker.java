@@ -25,6 +25,7 @@ final class RequestTracker {
     private final long connectionMicros;
     private final long openMonotonicMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     private boolean doesDriverResend;
+    private int lastAnsweredStreamId = -1;
 
     RequestTracker(Database database, LateRequestDetector lateRequests) {
         this.lateRequests = lateRequests;
@@ -42,7 +43,7 @@ final class RequestTracker {
     }
 
     /** Records the arrival of {@code request}, and returns {@code client} with its origin. */
-    ClientState startRequest(Message request, ClientState client) {
+    ClientState startRequest(int streamId, Message request, ClientState client) {
         long timestampMicros = getTimestampMicros(request);
         if (timestampMicros == QueryOptions.NO_TIMESTAMP) {
             return client;
@@ -50,11 +51,16 @@ final class RequestTracker {
         // In this order, a preemption between the two clocks cannot make the issue time later.
         OptionalLong clusterMicros = database.findClusterTimeMicros();
         long monotonicMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+        long nowMicros = clusterMicros.orElseGet(() -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+        // A client reuses a stream id only after its answer. The Python driver rotates them, but a range recognizes its
+        // resends.
+        if (streamId == lastAnsweredStreamId || doesDriverResend) {
+            clientClock.detectStall(timestampMicros, monotonicMicros, nowMicros - timestampMicros);
+        }
         clientClock.addRequest(timestampMicros, monotonicMicros);
         IssueTime issueTime = clusterMicros.isPresent()
                 ? clientClock.estimateIssueTime(timestampMicros, monotonicMicros, clusterMicros.getAsLong())
                 : IssueTime.UNKNOWN;
-        long nowMicros = clusterMicros.orElseGet(() -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
         LateRequestDetector.Arrival arrival = lateRequests.recordArrival(
                 clientClock,
                 timestampMicros,
@@ -67,7 +73,8 @@ final class RequestTracker {
                 issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros, 0, issueSchema));
     }
 
-    void finishRequest(Message request) {
+    void finishRequest(int streamId, Message request) {
+        lastAnsweredStreamId = streamId;
         long timestampMicros = getTimestampMicros(request);
         if (timestampMicros != QueryOptions.NO_TIMESTAMP) {
             clientClock.addAnswer(timestampMicros);

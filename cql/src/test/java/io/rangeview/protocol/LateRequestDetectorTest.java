@@ -105,16 +105,48 @@ class LateRequestDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[schema of the timely request]")
     void sequentialRequestsAreTimelyWhileACorrectedClockStopsTheirTimestamps() {
-        recordTicks(0, 15);
+        recordTicks(0, 50);
 
-        for (int second = 10; second <= 15; second++) {
-            assertThat(sendRequest(connection, second, second - 40))
-                    .as("schema of the timely request")
-                    .isEqualTo(NOT_LATE);
-            connection.addAnswer(40 * SECOND);
+        for (int second = 10; second < 40; second++) {
+            assertThat(sendSequentialRequest(second, 40 * SECOND + second)).isEqualTo(NOT_LATE);
         }
+        assertThat(sendSequentialRequest(45, 45 * SECOND))
+                .as("after the clock has caught up")
+                .isEqualTo(NOT_LATE);
+        assertThat(sendSequentialRequest(50, 46 * SECOND)).as("a later delay").isNotEqualTo(NOT_LATE);
+    }
+
+    @Test
+    void backlogOfStalledTimestampsStaysLateAfterASilence() {
+        recordTicks(0, 30);
+        sendSequentialRequest(10, 40 * SECOND);
+
+        for (int second = 20; second < 30; second++) {
+            assertThat(sendSequentialRequest(second, 40 * SECOND + second).version())
+                    .isEqualTo(10);
+        }
+    }
+
+    @Test
+    void slowBacklogOfAFastClockBecomesLate() {
+        recordTicks(0, 20);
+
+        for (int second = 10; second < 20; second++) {
+            assertThat(sendSequentialRequest(second, 40 * SECOND + 50L * second).version())
+                    .isEqualTo(second <= 12 ? NOT_LATE.version() : 10);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[schema of the timely request]")
+    void requestWithAStalledTimestampIsTimelyAfterAnIdlePeriod() {
+        recordTicks(0, 15);
+        sendSequentialRequest(10, 40 * SECOND);
+
+        assertThat(sendSequentialRequest(15, 40 * SECOND + 1))
+                .as("schema of the timely request")
+                .isEqualTo(NOT_LATE);
     }
 
     @Test
@@ -144,6 +176,16 @@ class LateRequestDetectorTest {
         assertThat(findSchema(300, 270, 270))
                 .as("schema of the delayed request")
                 .isEqualTo(EXPIRED);
+    }
+
+    private IssueSchema sendSequentialRequest(int nowSeconds, long timestampMicros) {
+        long nowMicros = nowSeconds * SECOND;
+        connection.detectStall(timestampMicros, nowMicros, nowMicros - timestampMicros);
+        connection.addRequest(timestampMicros, nowMicros);
+        LateRequestDetector.Arrival arrival =
+                detector.recordArrival(connection, timestampMicros, nowMicros, nowMicros - timestampMicros, nowMicros);
+        connection.addAnswer(timestampMicros);
+        return detector.findIssueSchema(arrival, nowMicros);
     }
 
     /** The schema version equals the second. */
