@@ -23,6 +23,7 @@ final class EvictedWrites implements Encodable {
 
     private final PartitionMaxima nextBatchPositions = new PartitionMaxima();
     private final PartitionMaxima maxTimestamps = new PartitionMaxima();
+    private final EvictedListEdits listEdits = new EvictedListEdits();
     private Map<Long, Bounds> currentBoundsByWriter = new TreeMap<>();
     private Map<Long, Bounds> previousBoundsByWriter = new TreeMap<>();
     private long generationStartMicros;
@@ -43,6 +44,7 @@ final class EvictedWrites implements Encodable {
     void addWrite(RecentWrite write, long nowMicros) {
         maxTimestamps.addTimestamp(write.partitionHash(), write.timestampMicros(), nowMicros);
         lastProposalMicros = Math.max(lastProposalMicros, write.proposalMicros());
+        listEdits.addWrite(write);
         if (write.hasConditions()) {
             lastConditionMicros = Math.max(lastConditionMicros, write.proposalMicros());
         }
@@ -105,6 +107,10 @@ final class EvictedWrites implements Encodable {
         return lastListEditMicros;
     }
 
+    EvictedListEdits getListEdits() {
+        return listEdits;
+    }
+
     long getLastProposalMicros() {
         return lastProposalMicros;
     }
@@ -127,6 +133,7 @@ final class EvictedWrites implements Encodable {
                 .writeLong(lastProposalMicros);
         nextBatchPositions.writeTo(writer);
         maxTimestamps.writeTo(writer);
+        listEdits.writeTo(writer);
         for (Map<Long, Bounds> boundsByWriter : List.of(currentBoundsByWriter, previousBoundsByWriter)) {
             writer.writeVarLong(boundsByWriter.size());
             boundsByWriter.forEach((writerId, bounds) -> writer.writeLong(writerId)
@@ -143,6 +150,7 @@ final class EvictedWrites implements Encodable {
         lastProposalMicros = reader.readLong();
         nextBatchPositions.readMaxima(reader);
         maxTimestamps.readMaxima(reader);
+        listEdits.readEdits(reader);
         for (Map<Long, Bounds> boundsByWriter : List.of(currentBoundsByWriter, previousBoundsByWriter)) {
             for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
                 boundsByWriter.put(

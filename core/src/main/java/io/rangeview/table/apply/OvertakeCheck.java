@@ -17,7 +17,6 @@ import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.BaseRow;
-import io.rangeview.table.row.Hashes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -37,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class OvertakeCheck {
     /** A write that has been in flight for so long may be a speculative execution. */
     private static final long MIN_SPECULATION_AGE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
+    /** An idle range retains a write for longer, but its repetition then counts as deliberate. */
+    private static final long MAX_RETRY_AGE_MICROS = TimeUnit.MINUTES.toMicros(2);
 
     private final RangeState state;
     private final BaseTable table;
@@ -64,7 +66,7 @@ final class OvertakeCheck {
         this.incoming = new RecentWrite(
                 hasWriter ? StampOrigin.toWriterBits(write.timestamp().writerId()) : 0,
                 hasWriter ? write.timestamp().micros() : 0,
-                Hashes.hashBytes(partitionPrefix),
+                PartitionHashes.hashPartition(table.getTable(), partitionPrefix),
                 hashValues(write),
                 command.leaderTimeMicros(),
                 true,
@@ -140,18 +142,49 @@ final class OvertakeCheck {
 
     /** @throws RequestException if an index or a removal, of the write or of one that has overtaken it, depends on their order */
     void checkListEdits() {
-        if (kind.isBatchPart() || write.conditions() != null || laterWrites.isEmpty()) {
+        if (kind.isBatchPart()
+                || write.conditions() != null
+                || overtake == null
+                || (laterWrites.isEmpty() && !overtake.hasHigherTimestamp())) {
             return;
         }
         Set<Integer> storedHashes = RowAccessCollector.collectStoredListValues(table, write);
-        for (RecentWrite later : laterWrites) {
-            if (later.isApplied() && later.overtakes(incoming) && later.mayDependOnListEditOf(incoming, storedHashes)) {
-                throw createOrder()
-                        .createRefusal(
-                                " is below that of a write of the same client that reached one of its lists first, and a removal or"
-                                        + " an index depends on their order. Retry, or await each such write");
-            }
+        EvictedListEdits evictedEdits =
+                state.getRecentWrites().getEvictedWrites().getListEdits();
+        if ((overtake.isEstimate()
+                        && evictedEdits.mayDependOnListEditOf(incoming, !storedHashes.isEmpty(), overtake.micros()))
+                || laterWrites.stream()
+                        .anyMatch(later -> later.isApplied()
+                                && later.overtakes(incoming)
+                                && later.mayDependOnListEditOf(incoming, storedHashes))) {
+            throw createOrder()
+                    .createRefusal(
+                            " is below that of a write of the same client that reached one of its lists first, and a removal or"
+                                    + " an index may depend on their order. Retry, or await each such write");
         }
+    }
+
+    /** @throws RequestException if another attempt of the write may have been applied before its table was truncated or dropped */
+    void checkReplacedTables() {
+        if (overtake != null
+                && !kind.isBatchPart()
+                && incoming.timestampMicros() > incoming.proposalMicros() - MAX_RETRY_AGE_MICROS
+                && state.getRecentWrites().hasLaterWrite(incoming, this::mayBeAttemptOnReplacedTable)) {
+            throw ResendCheck.createTimeout();
+        }
+    }
+
+    /** The Java driver's later attempt has a higher timestamp. So has an earlier write of a faster clock at the same address. */
+    private boolean mayBeAttemptOnReplacedTable(RecentWrite other) {
+        return PartitionHashes.isOfReplacedTable(other.partitionHash(), table.getTable(), incoming.partitionHash())
+                && other.isApplied()
+                && other.valueHash() == incoming.valueHash()
+                && other.proposalMicros() > incoming.proposalMicros() - MAX_RETRY_AGE_MICROS
+                && other.rows().stream()
+                        .anyMatch(row -> incoming.rows().stream().anyMatch(row::mayShareRowWith))
+                && (other.timestampMicros() == incoming.timestampMicros()
+                        || write.timestamp().issueTime().isDelayed()
+                        || isIssuedLater(other));
     }
 
     /** Returns the parts that a list removal or index write must wait for, as conditions do, because they cannot be refused after it. */

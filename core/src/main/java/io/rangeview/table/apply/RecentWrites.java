@@ -84,20 +84,15 @@ final class RecentWrites implements Encodable {
                     .dropWhile(isOvertake.negate())
                     .toList();
         }
-        ArrayDeque<Slot> ownSlots = late.writerId() == 0 ? null : slotsByWriter.get(late.writerId());
-        if (ownSlots == null) {
-            return List.of();
-        }
-        int slotCount = 0;
-        for (Slot slot : ownSlots.reversed()) {
-            if (slot.maxTimestampMicros() < late.timestampMicros()) {
-                break;
-            }
-            if (isOvertake.test(slot.write())) {
-                slotCount = nextSequence - slot.sequence();
-            }
-        }
+        int slotCount = countSlotsSinceLaterWrite(late, isOvertake);
         return slotCount == 0 ? List.of() : listLastWrites(late.partitionHash(), slotCount);
+    }
+
+    /** Returns whether a write of the writer of {@code late}, with at least its timestamp, satisfies {@code predicate}. */
+    boolean hasLaterWrite(RecentWrite late, Predicate<RecentWrite> predicate) {
+        return countSlotsSinceLaterWrite(
+                        late, write -> write.timestampMicros() >= late.timestampMicros() && predicate.test(write))
+                != 0;
     }
 
     List<RecentWrite> listWrites(long partitionHash) {
@@ -121,6 +116,24 @@ final class RecentWrites implements Encodable {
         reader.readList(RecentWrite::readFrom).forEach(this::addSlot);
         unfinishedParts.readParts(reader);
         reader.readList(RecentWrite::readFrom).forEach(this::pinWrite);
+    }
+
+    /** Returns 0 if {@code predicate} holds for no write of the writer of {@code late}. It must be false for lower timestamps. */
+    private int countSlotsSinceLaterWrite(RecentWrite late, Predicate<RecentWrite> predicate) {
+        ArrayDeque<Slot> ownSlots = late.writerId() == 0 ? null : slotsByWriter.get(late.writerId());
+        if (ownSlots == null) {
+            return 0;
+        }
+        int slotCount = 0;
+        for (Slot slot : ownSlots.reversed()) {
+            if (slot.maxTimestampMicros() < late.timestampMicros()) {
+                break;
+            }
+            if (predicate.test(slot.write())) {
+                slotCount = nextSequence - slot.sequence();
+            }
+        }
+        return slotCount;
     }
 
     private List<RecentWrite> listLastWrites(long partitionHash, int slotCount) {

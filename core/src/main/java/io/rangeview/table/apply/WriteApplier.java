@@ -200,6 +200,7 @@ final class WriteApplier {
         ApplyBudget budget = buffer.getBudget();
         budget.limitWrite(table, write, command.kind());
         OvertakeCheck overtakes = new OvertakeCheck(state, table, partitionPrefix, command);
+        overtakes.checkReplacedTables();
         if (cancellations.isEmpty()) {
             cancelOverdueParts(command, overtakes.listOrphanedParts());
         }

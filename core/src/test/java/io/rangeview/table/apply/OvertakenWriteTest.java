@@ -377,6 +377,41 @@ class OvertakenWriteTest {
         assertThat(range.readRows(WAYPOINTS)).containsExactly(expectedList);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "ADD d, REMOVE d, INVALID",
+        "SET d, REMOVE a, INVALID",
+        "SET d, PREPEND e, INVALID",
+        "REMOVE a, SET d, INVALID",
+        "PREPEND e, SET d, INVALID",
+        "ADD d, SET e,",
+        "ADD d, PREPEND e,",
+        "REMOVE a, REMOVE b,"
+    })
+    void listEditIsRefusedOnlyIfAnEvictedOneMayDependOnTheOrder(String first, String second, Kind expectedFailure) {
+        write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a", "b", "c")));
+        write(createPipelined(2), parseListEdit(second));
+        evictWrites();
+
+        assertThat(write(createPipelined(1), parseListEdit(first))).isEqualTo(expectedFailure);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evictedRemovalsOfOtherWritersRefuseAnOvertakenAppendOnlyIfTheyDisplaceOne(boolean hasOwnRemoval) {
+        write(createPipelined(2), hasOwnRemoval ? parseListEdit("REMOVE d") : update(1, DEPOT, "south"));
+        for (int count = 0; count < EvictedListEdits.MAX_PARTITION_COUNT; count++) {
+            range.write(
+                    WriteKind.PLAIN,
+                    createWrite(
+                            WriteTimestamp.ofDriver(NOW_MICROS + 3, OTHER_WRITER + count), parseListEdit("REMOVE e")));
+        }
+        evictWrites();
+
+        assertThat(write(createPipelined(1), parseListEdit("ADD d"))).isEqualTo(hasOwnRemoval ? Kind.INVALID : null);
+        assertThat(write(createPipelined(4), parseListEdit("ADD d"))).isNull();
+    }
+
     @Test
     void listAssignmentIsRefusedAfterTheRemovalOfOneOfItsElements() {
         write(createPipelined(2), parseListEdit("REMOVE a"));
@@ -440,7 +475,6 @@ class OvertakenWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[list after the append and its removal]")
     void overtakenAppendDoesNotFollowItsEvictedRemoval() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a")));
         write(createPipelined(2), parseListEdit("REMOVE d"));

@@ -1,0 +1,104 @@
+package io.rangeview.table.apply;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOW_MICROS;
+import static io.rangeview.table.apply.TestRange.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.BatchRank;
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RequestException.Kind;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that reach a range after their table's name has been given to a new table. */
+final class ReplacedTableTest {
+    private static final RowOperation UPDATE = update(1, DEPOT, "north");
+    private static final WriteTimestamp FIRST_TIMESTAMP = WriteTimestamp.ofDriver(NOW_MICROS, 11);
+    private static final WriteTimestamp LATER_TIMESTAMP = FIRST_TIMESTAMP.withMicros(NOW_MICROS + 1);
+
+    private final ExtendedRange range = new ExtendedRange();
+    private Table table = TestRange.TABLE;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstAttemptTimesOutAfterItsRetryWasTruncated(boolean hasNewTimestamp) {
+        applyWrite(WriteKind.PLAIN, hasNewTimestamp ? LATER_TIMESTAMP : FIRST_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+        replaceTable(table.name());
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE)).isEqualTo(Kind.TIMEOUT);
+        assertThat(range.listRecords(table.id())).isEmpty();
+    }
+
+    @Test
+    void batchTimesOutOnlyIfItsPartWasAppliedBeforeTheTruncation() {
+        applyWrite(WriteKind.BATCH_CHECK, FIRST_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+        assertThat(applyWrite(WriteKind.BATCH_CHECK, FIRST_TIMESTAMP, UPDATE)).isNull();
+        assertThat(applyWrite(WriteKind.BATCH_PART, FIRST_TIMESTAMP, UPDATE)).isNull();
+        replaceTable(table.name());
+
+        assertThat(applyWrite(WriteKind.BATCH_CHECK, FIRST_TIMESTAMP, UPDATE)).isEqualTo(Kind.TIMEOUT);
+    }
+
+    @Test
+    void appliesWritesThatAreNoAttemptsOfATruncatedOne() {
+        applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+        WriteTimestamp slowerClock =
+                FIRST_TIMESTAMP.withMicros(NOW_MICROS - 1).withIssueTime(new IssueTime(range.getNowMicros(), 500));
+
+        assertThat(applyWrite(WriteKind.PLAIN, slowerClock, UPDATE)).isNull();
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, update(1, DEPOT, "south")))
+                .isNull();
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, update(2, DEPOT, "north")))
+                .isNull();
+        assertThat(applyWrite(WriteKind.PLAIN, WriteTimestamp.ofDriver(NOW_MICROS, 22), UPDATE))
+                .isNull();
+        assertThat(applyWrite(WriteKind.PLAIN, LATER_TIMESTAMP, UPDATE)).isNull();
+    }
+
+    @Test
+    void appliesAnEqualWriteToATableOfAnotherName() {
+        applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE);
+        replaceTable("other_stops");
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE)).isNull();
+    }
+
+    @Test
+    void repeatsAWriteWithADeliberatelyOldTimestamp() {
+        applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP.withMicros(1000), UPDATE);
+        replaceTable(table.name());
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP.withMicros(1000), UPDATE))
+                .isNull();
+    }
+
+    private void replaceTable(String newName) {
+        range.advanceTime(Duration.ofMillis(100));
+        table = table.withId(table.id() + 2).withName(table.keyspace(), newName);
+        Schema schema = range.range.state.getSchema().getSchema().withTables(List.of(table));
+        range.range.apply(Command.encodeSetSchema(range.getNowMicros(), new RangeSchema(schema)));
+    }
+
+    /** Returns the kind of the write's failure, or null. */
+    private Kind applyWrite(WriteKind kind, WriteTimestamp timestamp, RowOperation operation) {
+        PartitionWrite write = new PartitionWrite(
+                        table.id(), TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operation), timestamp, true)
+                .withBatchRank(kind == WriteKind.PLAIN ? null : BatchRank.createInitial(timestamp, table.id(), 0));
+        RequestException failure = range.write(kind, write).failure();
+        return failure == null ? null : failure.getKind();
+    }
+}
