@@ -34,6 +34,9 @@ final class ClientClock {
     /** A stalled generator adds 1 for each request of its session. The Python driver needs longer to issue a request. */
     private static final long MAX_STALLED_STEP_MICROS = 10;
 
+    /** Above the drivers' heartbeat intervals, and below the two minutes for which a range remembers a write. */
+    static final long MAX_SILENCE_MICROS = TimeUnit.SECONDS.toMicros(100);
+
     private Window currentWindow = new Window();
     private Window previousWindow = new Window();
     private long nextSampleMicros = Long.MIN_VALUE;
@@ -44,6 +47,8 @@ final class ClientClock {
     private boolean hasTimelyRequest;
     private long lastTimestampMicros;
     private long lastArrivalMicros;
+    private long lastFrameMicros = Long.MIN_VALUE;
+    private long silenceEndMicros;
     private long firstArrivalMicros = Long.MAX_VALUE;
 
     /** The least arrival time minus timestamp since the last stalled timestamp, or {@link Long#MIN_VALUE} without one. */
@@ -83,6 +88,7 @@ final class ClientClock {
     /** Records a request that arrived at {@code monotonicMicros} of this node. */
     void addRequest(long timestampMicros, long monotonicMicros) {
         isOffsetConfirmed = isOffsetConfirmed || isArrivingInRealTime(timestampMicros, monotonicMicros);
+        recordFrame(monotonicMicros);
         lastTimestampMicros = timestampMicros;
         lastArrivalMicros = monotonicMicros;
         firstArrivalMicros = Math.min(firstArrivalMicros, monotonicMicros);
@@ -92,6 +98,19 @@ final class ClientClock {
         currentWindow.minOffsetMicros = Math.min(currentWindow.minOffsetMicros, monotonicMicros - timestampMicros);
         stallOffsetMicros = Math.min(stallOffsetMicros, monotonicMicros - timestampMicros);
         currentWindow.hasPipelined |= unansweredCount++ > 0;
+    }
+
+    /** Records the arrival of a request, or of a heartbeat. */
+    void recordFrame(long monotonicMicros) {
+        if (lastFrameMicros < monotonicMicros - MAX_SILENCE_MICROS) {
+            silenceEndMicros = monotonicMicros;
+        }
+        lastFrameMicros = monotonicMicros;
+    }
+
+    /** Returns the arrival time of the last frame that had no predecessor within {@link #MAX_SILENCE_MICROS}. */
+    long getSilenceEndMicros() {
+        return silenceEndMicros;
     }
 
     /** Notes that the request that was just added belongs to no backlog. */

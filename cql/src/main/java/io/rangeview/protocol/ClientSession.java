@@ -123,7 +123,10 @@ final class ClientSession {
     void handleRequest(FrameHeader header, Message request) {
         int streamId = header.streamId();
         switch (request) {
-            case Options _ -> responses.writeMessage(streamId, createSupported());
+            case Options _ -> {
+                requests.recordHeartbeat();
+                responses.writeMessage(streamId, createSupported());
+            }
             case Startup startup when state == State.NEW -> responses.writeMessage(streamId, startUp(startup.options));
             case AuthResponse login when state == State.AWAITING_LOGIN -> startLogin(streamId, login);
             case Startup _, AuthResponse _ -> refuseUnexpectedRequest(header);

@@ -37,7 +37,7 @@ final class LateRequestDetector {
 
     /**
      * @param delayMicros the time between the request's issue and its arrival
-     * @param pauseDelayMicros the part of that time that a pause of this node explains
+     * @param pauseDelayMicros the part of that time that a pause of this node or a silence of the connection explains
      */
     record Arrival(long monotonicMicros, long delayMicros, long pauseDelayMicros) {}
 
@@ -88,7 +88,10 @@ final class LateRequestDetector {
         pauseDelayMicros = Math.max(0, pauseDelayMicros);
         long delayMicros =
                 Math.max(pauseDelayMicros, connectionDelayMicros > maxDelayMicros ? 0 : connectionDelayMicros);
-        return new Arrival(monotonicMicros, delayMicros, pauseDelayMicros);
+        // A retry with a fixed timestamp shows the same delay, but its connection has had heartbeats.
+        boolean followsOutage = Math.min(delayMicros, connectionAgeMicros) > ClientClock.MAX_SILENCE_MICROS
+                && monotonicMicros - clientClock.getSilenceEndMicros() < BACKLOG_MICROS;
+        return new Arrival(monotonicMicros, delayMicros, followsOutage ? delayMicros : pauseDelayMicros);
     }
 
     /** Returns the {@link IssueSchema} of a request that is planned at {@code monotonicMicros}. A stale plan is replaced at any time after the arrival. */

@@ -73,6 +73,10 @@ final class RequestTracker {
                 issueTime, doesDriverResend ? hashRequest(request) : 0, connectionMicros, 0, issueSchema));
     }
 
+    void recordHeartbeat() {
+        clientClock.recordFrame(TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
+    }
+
     void finishRequest(int streamId, Message request) {
         lastAnsweredStreamId = streamId;
         long timestampMicros = getTimestampMicros(request);

@@ -169,7 +169,30 @@ class LateRequestDetectorTest {
     }
 
     @Test
+    void retryWithAFixedTimestampExpiresOnlyInTheBacklogOfASilentConnection() {
+        recordTicks(0, 500);
+        sendRequest(connection, 0, 0);
+        for (int second = 30; second < 200; second += 30) {
+            connection.recordFrame(second * SECOND);
+        }
+
+        assertThat(sendRequest(connection, 200, 190).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 400, 390)).isEqualTo(EXPIRED);
+        assertThat(sendRequest(connection, 401, 0)).isEqualTo(NOT_LATE);
+        assertThat(sendRequest(connection, 410, 400).version()).isEqualTo(10);
+    }
+
+    @Test
     @ExpectedFailure(message = "[schema of the delayed request]")
+    void requestExpiresAfterTwentyMinutesInTheNetwork() {
+        recordTicks(300, 1300);
+
+        assertThat(findSchema(1300, 1200, 1200))
+                .as("schema of the delayed request")
+                .isEqualTo(EXPIRED);
+    }
+
+    @Test
     void requestExpiresAfterMinutesInTheNetwork() {
         recordTicks(0, 300);
 
