@@ -21,6 +21,7 @@ batches that are checked in the partition. A batch whose check comes second is r
 A condition that fails before the check arrives still precedes the batch, as a tester saw in 111 of 300 pairs. So does one that has aborted the batch.
 The rows stay linearizable, and independent threads send the same requests, so a refusal would fail them
 (`BatchBeforeConditionTest.batchIsRefusedAfterALaterConditionThatItWouldHaveMet`, expected to fail).
+That refusal was built. It failed 4 of 1,600 batches of 8 threads on 4 rows, against none, and was not kept.
 
 By reasoning: if the conditional write precedes the check, the part wins if another client's conflicting batch of a lower rank is applied between the conditional write and the part.
 

@@ -41,8 +41,8 @@ ranks above the evicted batches.
 
 ## Still open
 
-A range keeps 4,096 rows of unfinished parts, and 2,048 evicted rows that conflict with them. Beyond that, a late part wins. Refusing further checks
-instead would fail large concurrent batches that conflict with nothing.
+A range keeps 4,096 rows of unfinished parts, and 2,048 evicted rows that conflict with them. Beyond that, a late part wins. Making further checks wait
+instead was built. With 128 concurrent batches of 200 rows on two ranges, which conflict with nothing, 119 of 400 were `Unavailable`, against none. It was not kept.
 
 A client's order can [contradict the ranks](raised-rank-mixes-batches.md). By reasoning, so can its plain writes; its order then wins in the partitions where both meet.
 

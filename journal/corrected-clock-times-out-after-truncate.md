@@ -6,7 +6,14 @@
 
 **Cause.** The driver's timestamps stand still after the step, so `ClientClock` measures a growing delay, and the writes seem to precede the `TRUNCATE`.
 
-**Not fixed.** Ignoring the delay of a sequential client's future timestamps was considered and not tried. A slowly delivered backlog of a client with a fast
-clock looks the same, and its rows would return after the `TRUNCATE`.
+**Partly fixed.** A timestamp in the future that is at most 10 µs above its predecessor now sets a new offset (`ClientClock.detectStall`). A slowly delivered
+burst of a fast clock must not pass for that. So the request must reuse the stream id of the last answer, which proves that it was sent after it, or come from
+the Python driver, whose resends a range recognizes anyway. The reported case went from 138 timeouts to none.
 
-**Test.** `LateRequestDetectorTest.sequentialRequestsAreTimelyWhileACorrectedClockStopsTheirTimestamps`, expected to fail.
+A connection that is idle for over 2 s still gets the timeouts. Its next request equals one that the network has withheld for that time, whose row must not return.
+A timestamp that falls, as without a monotonic generator, equals that of a retry from before the `TRUNCATE`. Returning rows are worse than these timeouts.
+
+**Test.** `LateRequestDetectorTest.sequentialRequestsAreTimelyWhileACorrectedClockStopsTheirTimestamps`.
+`requestWithAStalledTimestampIsTimelyAfterAnIdlePeriod` is expected to fail.
+
+**Cost.** While a Python client's timestamps stand still, a lag that grows without a silence of 2 s is not measured.

@@ -18,7 +18,8 @@ may be faster. One address has one bound for all its clocks. Equal requests of o
 Other hosts' bounds do not count while the range retains a hash of the write's own host that is no later.
 
 In the open cases, the request equals a resend on a new connection, or from a second address. A resend follows a kill within milliseconds, so
-requiring a delay would apply it twice again.
+requiring a delay applies it twice again. That was built: the four hosts then had no timeout in 188,150 writes, but 3 of 1,215 appends that were resent from a
+second address were stored twice. A silent duplicate is worse than a timeout, so it was not kept.
 
 ## Test
 

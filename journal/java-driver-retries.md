@@ -14,8 +14,19 @@ retry of the first write then has a higher timestamp than the second.
 
 ## No full fix exists
 
-Take a first attempt that fails in the driver's socket, or that reaches only a node which is cut off. The majority then receives the second write, and
-afterwards the first with a higher timestamp. A program that issues the two in that order sends the same bytes, and its later write must win.
+In driver 4.19.4, every attempt passes through `CqlRequestHandler.sendRequest`, which calls `Conversions.toMessage`. That takes a new timestamp unless the
+statement has its own. No field of the frame tells a retry from a first attempt, unless the application configures a request id generator.
+If the write to a socket fails, `NodeResponseCallback.operationComplete` tries the next node without asking the retry policy.
+
+| | History A | History B |
+| --- | --- | --- |
+| Program | Issues `north`, and then `south` | Issues `south`, awaits its answer, and issues `north` |
+| Driver | The socket write of `north` fails. Its next attempt starts just after the answer to `south` | No retry |
+| The nodes receive | `south`, and after its answer `north` with a higher timestamp | The same bytes at the same times |
+| Required value | `south` | `north` |
+
+So no rule for applying `north` is right in both, and a refusal fails B, which is every sequential program. The same holds for a speculative execution whose
+first attempt stays in the network. If a node that is cut off receives the first attempt, it cannot tell the majority, which again sees B.
 
 ## What was done
 
@@ -27,8 +38,17 @@ afterwards the first with a higher timestamp. A program that issues the two in t
   and an error there would lose a repeated statement. An execution that is delayed before its coordinator by more than the connection explains is still missed.
 - The manual says to use `setQueryTimestamp`, as `import` does.
 
-Two options were rejected without a trial. An error that the driver never retries, in place of `Unavailable`, would fail every write that reaches a cut-off
-node for as long as it is cut off, and the other causes would remain. Announcing a stopping node as removed makes drivers leave it, but one that misses the
+Not provoking the retry was built: `WriteTimeout` in place of every `Unavailable`. One run each:
+
+| Fault | With `Unavailable` | With `WriteTimeout` |
+| --- | --- | --- |
+| One of three nodes is cut off | 51 of 400 pairs reversed, none failed | None reversed, 56 failed |
+| Two restarts | 5 of 46,287 reversed | 2 of 50,485 reversed |
+
+It was not kept. The cut-off node cannot know whether a second write exists, so it would fail the writes of all programs that fail over correctly today,
+and the driver's other retries remain.
+
+Announcing a stopping node as removed makes drivers leave it, but one that misses the
 later event never returns.
 
 ## Tests

@@ -12,13 +12,12 @@ A range forgets a write after two to four minutes, and never refuses one to seve
 `LateRequestDetector` notices the node's own pauses, and keeps a summary of its last schemas. A write gets `WriteTimeout` without effect if a pause has
 delayed it by over a minute. So does one that a pause or its connection shows to be 2 s late, if a schema change [may have removed its values](added-column-times-out-writes.md) since.
 
-**Still open.** A delay of minutes in the network. The connection shows it, but a retry with a fixed timestamp, as `import` sends, looks the same, and would never succeed.
-An attempt that is under 2 s late, as after a speculative execution, can also follow a `TRUNCATE`.
+Later changes cover most [delays in the network](network-delay-repeats-batch.md), and [attempts that are under 2 s late](quick-attempt-follows-truncate.md).
 
 ## Test
 
 `LateRequestDetectorTest`, and in `ResendGuardTest` `lateAttemptIsNotAppliedAfterItsValuesWereRemovedByTheSchema` and `attemptThatIsOverAMinuteLateIsNotApplied`.
-`detectsADelayOfOneSecond` and `requestExpiresAfterMinutesInTheNetwork` are expected to fail.
+`detectsADelayOfOneSecond` is expected to fail.
 
 ## Cost
 

@@ -24,4 +24,5 @@ Another independent model tester saw 62 to 83 of 100 rows return. One arrival in
 Only a timely request now ends those 500 ms (`firstRequestsStayLateIfAnArrivalIntervalEqualsThatOfTheirTimestamps`).
 
 Rows still return if the backlog takes over 500 ms to arrive (`firstRequestsStayLateIfTheirBacklogArrivesSlowly`, expected to fail), or a slow clock dates it before its connection.
-Wider bounds were not tried: they would time out more writes of clients with slow clocks.
+A bound of 10 s, without that of the connection's age, was built. It timed out 41 of the first 50 inserts of a clock that was 5 s slow, against none, and was not kept.
+Those inserts have the bytes and arrival times of a backlog. Only the range can tell them apart, [while it retains the retries](quick-attempt-follows-truncate.md).

@@ -13,7 +13,7 @@ A recent write records how it changes lists, with [hashes of the removed values]
 one removed a value that it may store, or if one of them names an index and the other moves elements. Equal statements are exempt [if they commute](equal-list-edits.md).
 A removal or index write waits for its client's checked batch.
 
-Refusing after any removal was rejected, because threads that add and remove different values would fail. An overtaking write that has been evicted is not seen.
+Refusing after any removal was rejected, because threads that add and remove different values would fail. Evicted writes [came later](evicted-list-removal.md).
 
 ## Test
 

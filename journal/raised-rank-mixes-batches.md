@@ -19,7 +19,8 @@ first. Whether it then beat another client's batch of a rank between the two dep
 | Except those of the batches that precede it, known by writer and timestamp | 0 of 80,000 |
 
 **Still open.** If the three batches are concurrent, and the later batch of the client writes only one of two partitions, the raised batch loses there and wins in the
-other. Two options were rejected without a trial. Letting the rank win everywhere would reverse pipelined batches that are right today. A second round of checks
+other. Letting the rank win everywhere was built. A client pipelined two batches, of which the first also wrote a row of a clock 1 s ahead: all 300 pairs ended
+with the first value, against none. It was not kept. A second round of checks
 with the final rank cannot know the other two ranks, so it would refuse ordinary contended batches.
 
 ## Test

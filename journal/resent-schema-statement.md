@@ -30,6 +30,10 @@ still ran, and a slow clock behind a shared address got timeouts. An attempt is 
 2 s higher, and never if its connection was opened after that statement arrived. That did not help a slow clock on an older connection, whose
 statement looks exactly like a delayed one. The timeout stays, because the alternative is a late `TRUNCATE`.
 
+One more rule was built: apply a statement that, by the clock of the other statement, was issued over 2 s before its own connection opened. The three statements of a
+clock 30 s slow then succeeded. But a driver's resend keeps its timestamp, and can take a connection that opened meanwhile. If it is then delayed and repeated,
+the nodes see exactly what the slow clock sends, and a `TRUNCATE` would remove acknowledged rows. So the rule was not kept.
+
 ## Test
 
 `StatementHistoryTest` and `ResentStatementIT`.

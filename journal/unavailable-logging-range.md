@@ -13,6 +13,9 @@ Only the logging range can tell whether a checked batch will arrive.
 Partly fixed. A conditional write stops waiting after 5 s, unless the batch is overtaken. From then on, a conflicting batch waits in its check, and so is
 `Unavailable` without effect. Applying it instead could leave partitions different for good.
 
+That is what ending the wait after a time [did when it was built](dead-batch-coordinator.md#failed-attempt): the stalled batch may be committed, and applied elsewhere,
+with a rank that this range does not know. Release 0.2.0 had no wait, and mixed 13 to 25 of 500 pairs of batches without any fault, which is worse.
+
 ## Test
 
 `BatchBeforeConditionTest.conditionalWriteDoesNotWaitForAStalledPart` and
