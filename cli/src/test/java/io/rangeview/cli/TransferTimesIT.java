@@ -154,10 +154,8 @@ class TransferTimesIT {
     void rowFromCassandraWithOnlyAKeyBeatsAnEarlierDelete() throws IOException {
         session.execute("CREATE TABLE " + target + " (id int PRIMARY KEY)");
         session.execute("DELETE FROM " + target + " WHERE id = 1");
-        long readMillis = System.currentTimeMillis();
-        Files.writeString(file, "id,readtime(),exporttime()\n1," + readMillis + "," + readMillis / 1000);
 
-        runTransfer("import", target, "--keep-writetime").assertSuccess();
+        importKeyOnlyRow();
 
         assertThat(readRows("id", target)).as("rows from Cassandra").containsExactly("[id:1]");
     }
@@ -389,6 +387,24 @@ class TransferTimesIT {
         compareTables().assertSuccess();
         assertThat(readRows("lease, row_ttl() / 1000 AS t", target))
                 .containsExactly("[lease:7, t:NULL]", "[lease:7, t:5]", "[lease:7, t:5]");
+    }
+
+    /** The source row was inserted with {@code USING TTL 0}. */
+    @Test
+    @ExpectedFailure(message = "[TTL of the row from Cassandra]")
+    void permanentRowFromCassandraWithOnlyAKeyGetsNoDefaultTtl() throws IOException {
+        session.execute("CREATE TABLE " + target + " (id int PRIMARY KEY) WITH default_time_to_live = 9000");
+        importKeyOnlyRow();
+
+        assertThat(session.execute("SELECT row_ttl() FROM " + target).one().getObject(0))
+                .as("TTL of the row from Cassandra")
+                .isNull();
+    }
+
+    private void importKeyOnlyRow() throws IOException {
+        long readMillis = System.currentTimeMillis();
+        Files.writeString(file, "id,readtime(),exporttime()\n1," + readMillis + "," + readMillis / 1000);
+        runTransfer("import", target, "--keep-writetime").assertSuccess();
     }
 
     private CqlSession openSession() throws IOException {

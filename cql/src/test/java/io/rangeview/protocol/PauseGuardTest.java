@@ -135,6 +135,18 @@ final class PauseGuardTest {
         }
     }
 
+    /** The node was paused for a minute, and the client's clock is a minute slow. */
+    @Test
+    @ExpectedFailure(message = "[suspected pause of a slow client]")
+    void lagOfASlowClientHidesNoPause() {
+        guard.submitRequest(NOW_MICROS, suspectedPauses::add);
+        peerQueries.forEach(query -> query.complete(OptionalLong.empty()));
+
+        assertThat(suspectedPauses.getFirst())
+                .as("suspected pause of a slow client")
+                .isPositive();
+    }
+
     private PauseGuard createGuard() {
         return new PauseGuard(
                 () -> OptionalLong.of(NOW_MICROS), this::startQuery, offsetCache, "127.0.0.1", Runnable::run);

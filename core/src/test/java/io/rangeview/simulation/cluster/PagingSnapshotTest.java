@@ -13,6 +13,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,18 @@ final class PagingSnapshotTest {
         moveFirstRow();
 
         assertThat(readSecondPage(firstPage, SnapshotRetention.PAGE_START)).containsExactly(1, 2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "A value may have been renewed since the view snapshot")
+    void secondPageMeetsNoUnprovenExpiryIfTheReplicaLags() {
+        writeExpiringRows();
+        cluster.runFor(Duration.ofMillis(500));
+        cluster.getCluster().getNetwork().blockChannel(Channel.FEED_SUBSCRIBER);
+        cluster.runFor(Duration.ofSeconds(2));
+        ReadResult firstPage = readFirstPage(0);
+
+        assertThat(readSecondPage(firstPage, SnapshotRetention.ALWAYS)).startsWith(1, 2);
     }
 
     private void moveFirstRow() {

@@ -4,6 +4,9 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
@@ -73,10 +76,7 @@ final class SaturatedNodeTest {
 
         machine.callNode(
                 node -> node.getDatabase().changeSchema(schema -> schema.withTable(Shipments.createDepotView(3))));
-        for (int id = 0; id < 200; id++) {
-            countFailure(cluster.startWrite(machine, id, List.of(createUpsert(0, id, 10))));
-            cluster.runFor(Duration.ofMillis(100));
-        }
+        writeSlowly(cluster);
 
         assertThat(failureCount).as("failed writes").isZero();
     }
@@ -95,6 +95,43 @@ final class SaturatedNodeTest {
         writeSteadily(cluster, 2);
 
         assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failed writes]")
+    void writesSucceedAsTheRestoreOfManyRangesStarts() {
+        ShipmentCluster cluster = createCluster(1, 512, 0);
+        BackupFixtures.completeJob(cluster, JobKind.BACKUP, BackupFixtures.WHOLE_BACKUP);
+        cluster.getCluster().setCostFactor(COST_FACTOR * 2 / 3);
+        writeSlowly(cluster);
+        assertThat(failureCount).as("failures before the restore").isZero();
+
+        cluster.getMachine(0)
+                .callNode(node -> node.getMetadataService()
+                        .submit(new MetadataCommand.StartJob(JobSpecification.createBackupJob(
+                                JobKind.RESTORE, cluster.getRangeCount(), BackupFixtures.TABLE_COPY, false))));
+        writeSlowly(cluster);
+
+        assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failed writes]")
+    void writesSucceedIfAColdClusterGetsItsLoadAtOnce() {
+        writeSteadily(createCluster(1, RANGE_COUNT, COST_FACTOR / 5), 3);
+        assertThat(failureCount).as("failures of the warm cluster").isZero();
+
+        writeSteadily(createCluster(1, RANGE_COUNT, COST_FACTOR), 3);
+
+        assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    /** Sends 10 writes a second for 20 s. */
+    private void writeSlowly(ShipmentCluster cluster) {
+        for (int id = 0; id < 200; id++) {
+            countFailure(cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, id, 10))));
+            cluster.runFor(Duration.ofMillis(100));
+        }
     }
 
     /** Sends 1,000 writes a second for 5 s, through the first {@code machineCount} machines. */

@@ -130,6 +130,23 @@ class BatchBeforeConditionTest {
         assertThat(range.write(WriteKind.CONDITIONAL, write).refusedIndex()).isPositive();
     }
 
+    @Test
+    @ExpectedFailure(message = "[the batch precedes the condition, or is refused]")
+    void delayedBatchPrecedesALaterConditionOrIsRefused() {
+        WriteTimestamp timestamp = createTimestamp(2).withIssueTime(new IssueTime(range.getNowMicros(), 500));
+        PartitionWrite write = createWrite(timestamp, update(1, DEPOT, "south"))
+                .withConditions(createConditionalWrite().conditions());
+        range.advanceTime(Duration.ofMillis(600));
+
+        boolean isBatchRefused =
+                range.write(WriteKind.BATCH_CHECK, createPart("new")).failure() != null;
+        boolean isConditionDeferred = range.write(WriteKind.CONDITIONAL, write).refusedIndex() > 0;
+
+        assertThat(isBatchRefused || isConditionDeferred)
+                .as("the batch precedes the condition, or is refused")
+                .isTrue();
+    }
+
     private static PartitionWrite createPart(String note) {
         return createWrite(createTimestamp(1), update(1, DEPOT, "north"), update(1, NOTE, note))
                 .withBatchRank(BatchRank.createInitial(createTimestamp(1), 1, 0));

@@ -331,6 +331,29 @@ class BatchOrderTest {
         assertThat(readRows(0)).as("rows after the forgotten check").isEqualTo(readRows(1));
     }
 
+    @Test
+    void rangesAgreeAfterFewWritesToTheCellsOfADelayedPart() {
+        assertRangesAgreeAfterConflictingWrites(10);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the delayed part]")
+    void rangesAgreeAfterMoreWritesToTheCellsOfADelayedPartThanARangeRetains() {
+        assertRangesAgreeAfterConflictingWrites(2 * RecentWrites.MAX_ROW_COUNT + 1);
+    }
+
+    private void assertRangesAgreeAfterConflictingWrites(int writeCount) {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first"), deleteRow(2)).checkAllParts();
+        first.deliverPart(0);
+        Batch second =
+                createBatch(2, 2, update(1, DEPOT, "second"), deleteRow(2)).checkAllParts();
+        assertThat(second.deliverPart(0) && second.deliverPart(1)).isTrue();
+        writeOtherRows(writeCount);
+
+        assertThat(first.deliverPart(1)).isTrue();
+        assertThat(readRows(1)).as("rows after the delayed part").isEqualTo(readRows(0));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void abortSucceedsOnlyBeforeTheBatchIsLogged(boolean isLoggedFirst) {

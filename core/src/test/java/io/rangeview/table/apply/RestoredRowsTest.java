@@ -2,8 +2,6 @@ package io.rangeview.table.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
@@ -13,21 +11,13 @@ import org.junit.jupiter.api.Test;
 final class RestoredRowsTest {
     @Test
     void hasOnlyThePendingDeletesThatCoverItsRows() {
-        var order = new WriteOrder(WriteTimestamp.NONE, 1, WriteOrder.Refusals.NONE, null);
-        List<PendingDelete.Remainder> deletes = Stream.of(
-                        createRange(0, 3), createRange(7, 9), createRange(4, 7), createRange(2, 4), createRange(8, 9))
-                .map(keys -> new PendingDelete.Remainder(keys, order))
-                .toList();
+        byte[] deletes = PendingDeleteFixtures.encodeDeletes(
+                createRange(0, 3), createRange(7, 9), createRange(4, 7), createRange(2, 4), createRange(8, 9));
         List<RowMutation> rows = Stream.of(new byte[] {3}, new byte[] {7})
                 .map(key -> new RowMutation(key, new byte[0], List.of(), List.of()))
                 .toList();
 
-        RestoredRows content = RestoredRows.createWithCoveringDeletes(
-                1,
-                rows,
-                new ByteWriter()
-                        .writeList(deletes, PendingDelete.Remainder::writeTo)
-                        .toByteArray());
+        RestoredRows content = RestoredRows.createWithCoveringDeletes(1, rows, deletes);
 
         assertThat(content.decodePendingDeletes())
                 .extracting(PendingDelete.Remainder::keys)

@@ -7,14 +7,17 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
+import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
@@ -97,6 +100,31 @@ final class RowDependenceTest {
         assertThat(isRowDependent(encodePrepend(TestRange.NOW_MICROS))).isTrue();
     }
 
+    @Test
+    @ExpectedFailure(message = "[the write waits for a matching chain]")
+    void futureTimestampOfARestoredRowIsRemembered() {
+        TestRange source = new TestRange();
+        source.write(
+                WriteTimestamp.ofDriver(TestRange.NOW_MICROS + 240_000_000, 1),
+                TestRange.update(0, TestRange.NOTE, "a"));
+        byte[] key = TestRange.getRowKey(0);
+        WriteSet restoredRow = new WriteSet();
+        new RowMutation(key, source.baseStore.get(Family.ROWS, key), List.of(), List.of()).addTo(restoredRow);
+        range.baseStore.write(restoredRow);
+        long laterMicros = TestRange.NOW_MICROS + 60_000_000;
+        PartitionWrite write = ExtendedRange.createWrite(
+                WriteTimestamp.ofDriver(laterMicros, 1).withIssueTime(new IssueTime(laterMicros, 1)),
+                TestRange.update(0, TestRange.NOTE, "b"));
+
+        AppliedBatch batch = applyCommand(
+                Command.encodeWrite(laterMicros, new WriteId(2, 0, 0), EncodedWrite.create(WriteKind.PLAIN, write)));
+
+        assertThat(batch.outcomes().getFirst().failure()).hasMessageContaining("is below timestamp");
+        assertThat(batch.rowDependentIds())
+                .as("the write waits for a matching chain")
+                .isNotEmpty();
+    }
+
     private byte[] encodePrepend(long readMicros) {
         var prepend = ExtendedRange.updateElements(
                 0, ExtendedRange.WAYPOINTS, ElementUpdate.Kind.PREPEND, null, ExtendedRange.encodeTexts("a"));
@@ -111,11 +139,15 @@ final class RowDependenceTest {
     }
 
     private boolean isRowDependent(byte[] command) {
+        return !applyCommand(command).rowDependentIds().isEmpty();
+    }
+
+    private AppliedBatch applyCommand(byte[] command) {
         Entry entry = new Entry(range.getAppliedIndex() + 1, 1, EntryType.COMMAND, command);
         WriteSet writes = new WriteSet();
         AppliedBatch batch = new BatchApplier(range.baseStore, range.state, new FaultInjector(), new Counters())
                 .applyEntries(List.of(entry), writes);
         range.baseStore.write(writes);
-        return !batch.rowDependentIds().isEmpty();
+        return batch;
     }
 }
