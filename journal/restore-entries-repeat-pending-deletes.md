@@ -6,6 +6,6 @@
 
 **Fix.** An entry has only the deletes that cover one of its rows, which are those that apply uses.
 
-**Test.** `RestoredRowsTest`.
+**Test.** `RestoredRowsTest` and `BackupLimitsTest.restoreReplicatesNoPendingDeleteThatCoversNoRow`.
 
 **Cost.** The sender decodes the deletes for each entry. The format is unchanged.

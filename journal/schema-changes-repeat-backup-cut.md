@@ -6,6 +6,6 @@
 
 **Fix.** After 40 such cuts the job fails with the cause. A new metadata leader counts from zero.
 
-**Test.** `CutHistoryTest.failsJobAfterRepeatedSchemaChangesAlthoughTheSnapshotsOpen`.
+**Test.** `CutHistoryTest.failsJobAfterRepeatedSchemaChangesAlthoughTheSnapshotsOpen` and `BackupLimitsTest.backupFailsIfTheSchemaChangesDuringEveryCut`.
 
 **Cost.** A backup that would have outlasted the schema changes must be started again.

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.query.api.IssueSchema;
 import io.rangeview.schema.Schema;
 import io.rangeview.testing.ExpectedFailure;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LateRequestDetectorTest {
@@ -22,8 +24,8 @@ class LateRequestDetectorTest {
         recordTicks(0, 1000);
 
         assertThat(findSchema(1000, 3600, 0)).isEqualTo(NOT_LATE);
-        assertThat(findSchema(1000, 13, 13).version()).isEqualTo(987);
-        assertThat(findSchema(1000, 90, 90).version()).isEqualTo(910);
+        assertThat(findSchema(1000, 13, 13)).isEqualTo(createIssueSchema(987));
+        assertThat(findSchema(1000, 90, 90)).isEqualTo(createIssueSchema(910));
         assertThat(findSchema(1000, 950, 950))
                 .as("a deliberately old timestamp")
                 .isEqualTo(NOT_LATE);
@@ -37,7 +39,7 @@ class LateRequestDetectorTest {
 
         recordTicks(280, 281);
         assertThat(findSchema(281, 265, 0)).isEqualTo(EXPIRED);
-        assertThat(findSchema(281, 13, 0).version()).isEqualTo(10);
+        assertThat(findSchema(281, 13, 0)).isEqualTo(createIssueSchema(10));
         assertThat(findSchema(281, 1, 0)).isEqualTo(NOT_LATE);
 
         recordTicks(282, 300);
@@ -51,7 +53,7 @@ class LateRequestDetectorTest {
         recordTicks(280, 281);
 
         assertThat(sendRequest(connection, 281, 365)).isEqualTo(EXPIRED);
-        assertThat(sendRequest(connection, 281, 113).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 281, 113)).isEqualTo(createIssueSchema(10));
         assertThat(sendRequest(connection, 281, 100)).isEqualTo(NOT_LATE);
     }
 
@@ -62,7 +64,7 @@ class LateRequestDetectorTest {
         sendRequest(connection, 30, 19);
         connection.addAnswer(11 * SECOND);
 
-        assertThat(sendRequest(connection, 31, 5).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 31, 5)).isEqualTo(createIssueSchema(10));
         connection.addAnswer(26 * SECOND);
         assertThat(sendRequest(connection, 32, 5)).isEqualTo(NOT_LATE);
     }
@@ -71,8 +73,8 @@ class LateRequestDetectorTest {
     void firstRequestsAreLateUnlessTheirTimestampsPrecedeTheConnection() {
         recordTicks(0, 31);
 
-        assertThat(sendRequest(connection, 30, 20).version()).isEqualTo(10);
-        assertThat(sendRequest(connection, 30, 19).version()).isEqualTo(11);
+        assertThat(sendRequest(connection, 30, 20)).isEqualTo(createIssueSchema(10));
+        assertThat(sendRequest(connection, 30, 19)).isEqualTo(createIssueSchema(11));
         assertThat(sendRequest(connection, 31, 19)).isEqualTo(NOT_LATE);
         assertThat(detector.findIssueSchema(recordFirstArrival(20, 19), 30 * SECOND))
                 .isEqualTo(NOT_LATE);
@@ -90,7 +92,7 @@ class LateRequestDetectorTest {
         LateRequestDetector.Arrival arrival =
                 detector.recordArrival(connection, timestampMicros, arrivalMicros, 20 * SECOND, arrivalMicros);
 
-        assertThat(detector.findIssueSchema(arrival, arrivalMicros).version()).isEqualTo(10);
+        assertThat(detector.findIssueSchema(arrival, arrivalMicros)).isEqualTo(createIssueSchema(10));
     }
 
     @Test
@@ -123,8 +125,7 @@ class LateRequestDetectorTest {
         sendSequentialRequest(10, 40 * SECOND);
 
         for (int second = 20; second < 30; second++) {
-            assertThat(sendSequentialRequest(second, 40 * SECOND + second).version())
-                    .isEqualTo(10);
+            assertThat(sendSequentialRequest(second, 40 * SECOND + second)).isEqualTo(createIssueSchema(10));
         }
     }
 
@@ -133,8 +134,8 @@ class LateRequestDetectorTest {
         recordTicks(0, 20);
 
         for (int second = 10; second < 20; second++) {
-            assertThat(sendSequentialRequest(second, 40 * SECOND + 50L * second).version())
-                    .isEqualTo(second <= 12 ? NOT_LATE.version() : 10);
+            assertThat(sendSequentialRequest(second, 40 * SECOND + 50L * second))
+                    .isEqualTo(second <= 12 ? NOT_LATE : createIssueSchema(10));
         }
     }
 
@@ -156,7 +157,7 @@ class LateRequestDetectorTest {
         recordTicks(23, 24);
 
         assertThat(detector.findIssueSchema(arrival, 11 * SECOND)).isEqualTo(NOT_LATE);
-        assertThat(detector.findIssueSchema(arrival, 24 * SECOND).version()).isEqualTo(10);
+        assertThat(detector.findIssueSchema(arrival, 24 * SECOND)).isEqualTo(createIssueSchema(10));
         assertThat(detector.findIssueSchema(arrival, 280 * SECOND)).isEqualTo(EXPIRED);
     }
 
@@ -176,10 +177,10 @@ class LateRequestDetectorTest {
             connection.recordFrame(second * SECOND);
         }
 
-        assertThat(sendRequest(connection, 200, 190).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 200, 190)).isEqualTo(createIssueSchema(10));
         assertThat(sendRequest(connection, 400, 390)).isEqualTo(EXPIRED);
         assertThat(sendRequest(connection, 401, 0)).isEqualTo(NOT_LATE);
-        assertThat(sendRequest(connection, 410, 400).version()).isEqualTo(10);
+        assertThat(sendRequest(connection, 410, 400)).isEqualTo(createIssueSchema(10));
     }
 
     @Test
@@ -201,6 +202,42 @@ class LateRequestDetectorTest {
                 .isEqualTo(EXPIRED);
     }
 
+    /** The request was issued at second 10, by a clock that is 15 s slow. */
+    @Test
+    @ExpectedFailure(message = "[schema of the delayed request]")
+    void firstRequestIsLateIfASlowClockDatesItBeforeTheConnection() {
+        recordTicks(0, 30);
+
+        assertThat(sendRequest(connection, 30, 35))
+                .as("schema of the delayed request")
+                .isNotEqualTo(NOT_LATE);
+    }
+
+    /** The requests were issued a second apart, and arrive 20 s apart. */
+    @Test
+    @ExpectedFailure(message = "[schema of the delayed request]")
+    void requestExpiresAfterMinutesOnAConnectionThatIsNeverSilent() {
+        recordTicks(0, 300);
+        for (int issueSeconds = 0; issueSeconds < 15; issueSeconds++) {
+            sendRequest(connection, 20 * issueSeconds, 19 * issueSeconds);
+        }
+
+        assertThat(sendRequest(connection, 300, 285))
+                .as("schema of the delayed request")
+                .isEqualTo(EXPIRED);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[schema of the timely request]")
+    void requestIsTimelyAfterACorrectedClockLowersItsTimestamp() {
+        recordTicks(0, 51);
+        assertThat(sendSequentialRequest(50, 80 * SECOND)).isEqualTo(NOT_LATE);
+
+        assertThat(sendSequentialRequest(51, 51 * SECOND))
+                .as("schema of the timely request")
+                .isEqualTo(NOT_LATE);
+    }
+
     private IssueSchema sendSequentialRequest(int nowSeconds, long timestampMicros) {
         long nowMicros = nowSeconds * SECOND;
         connection.detectStall(timestampMicros, nowMicros, nowMicros - timestampMicros);
@@ -209,6 +246,10 @@ class LateRequestDetectorTest {
                 detector.recordArrival(connection, timestampMicros, nowMicros, nowMicros - timestampMicros, nowMicros);
         connection.addAnswer(timestampMicros);
         return detector.findIssueSchema(arrival, nowMicros);
+    }
+
+    private static IssueSchema createIssueSchema(int version) {
+        return new IssueSchema(version, 1, new BitSet(), Map.of());
     }
 
     /** The schema version equals the second. */
