@@ -12,6 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** An omitted range appends entries and applies none, so the node's shared Raft log is not trimmed (`RangeSalvageTest.theLogOfAnOmittedRangeIsTrimmed`, expected to fail).
-Releasing the entries that both other replicas have applied was considered and not built. The rows in `set-aside-base-N` are usable only with that log, and are the
-last intact copy if the other two find damage of their own later. A full disk stops one node and loses nothing.
+The growth of the log has [its own entry](restoring-replica-log-fills-disk.md).

@@ -7,6 +7,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.job.JobWorker;
 import io.rangeview.rebuild.BuildWorker;
+import io.rangeview.rebuild.RebuildSpaceCheck;
 import io.rangeview.repair.BaseRepairPhase;
 import io.rangeview.repair.BaseScrubber;
 import io.rangeview.repair.RepairFindings;
@@ -35,7 +36,9 @@ record JobWorkerFactory(
             return new DriverWorker(backupEnvironment, backupChannel, job);
         }
         if (job.getKind() != JobKind.REPAIR) {
-            return new BuildWorker(nodeId, views, shared.gate(), job);
+            var spaceCheck = new RebuildSpaceCheck(
+                    shard.getRuntime().backgroundWorkers(), shared.viewStorage().getStore());
+            return new BuildWorker(nodeId, views, shared.gate(), spaceCheck, job);
         }
         var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job);
         RepairPhase phase = job.phase() == 0

@@ -1,7 +1,6 @@
 package io.rangeview.node;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.ReplicaReconciler;
@@ -40,6 +39,7 @@ import io.rangeview.table.replica.ProposerEnvironment;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaEnvironment;
 import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.SnapshotReservations;
 import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
@@ -56,7 +56,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The components of one shard, wired together. It is created and used on the shard's event loop. */
@@ -98,6 +97,7 @@ final class Shard {
             MaintenanceBucket maintenanceBucket,
             PartSender partSender,
             Semaphore largeEntryPermits,
+            SnapshotReservations snapshotReservations,
             OversizedChunkPermits chunkPermits,
             FaultInjector faults,
             Counters counters) {}
@@ -152,8 +152,7 @@ final class Shard {
                 new ScrubPacer(maintenanceBudget, shared.faults()),
                 statistics.getLargestPartitions());
         this.replicas = new ReplicaHost(
-                createReplicaEnvironment(
-                        options.queueBytes(), environment.metadataOptions().diskUsageSupplier()),
+                createReplicaEnvironment(options.queueBytes()),
                 createProposerEnvironment(options.queueBytes()),
                 environment.baseStore(),
                 raftHost,
@@ -297,7 +296,7 @@ final class Shard {
         return replayMonitor.getCompletion();
     }
 
-    private ReplicaEnvironment createReplicaEnvironment(long queueBytes, Supplier<DiskUsage> diskUsageSupplier) {
+    private ReplicaEnvironment createReplicaEnvironment(long queueBytes) {
         return new ReplicaEnvironment(
                 runtime,
                 maintenanceTransport,
@@ -309,7 +308,7 @@ final class Shard {
                 shared.counters(),
                 queueBytes,
                 shared.largeEntryPermits(),
-                diskUsageSupplier);
+                shared.snapshotReservations());
     }
 
     private ProposerEnvironment createProposerEnvironment(long queueBytes) {

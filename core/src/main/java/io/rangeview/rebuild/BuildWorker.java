@@ -24,7 +24,8 @@ import java.util.function.IntPredicate;
  * <p>An operator's rebuild needs only one other replica of each range. A node reports its tasks, or the end of its phase, once its
  * replicas in the other slots are ready, and the others clear theirs after that report.
  */
-public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate, Job job) implements JobWorker {
+public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate, RebuildSpaceCheck spaceCheck, Job job)
+        implements JobWorker {
     @Override
     public void advance(ClusterMetadata metadata, Consumer<JobProgress> callback) {
         List<Integer> viewIds = job.specification().listViewIds(metadata.schema());
@@ -53,7 +54,7 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
             callback.accept(createProgress(false, TaskCounts.ZERO, taskCount));
             return;
         }
-        views.<TaskCounts>callAllShards(
+        Runnable advanceTasks = () -> views.<TaskCounts>callAllShards(
                 (host, done) -> {
                     startTasks(host, viewIds, builtRanges);
                     done.accept(countTasks(host, awaitedViewIds));
@@ -64,11 +65,36 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
                             sum.finishedTaskCount() == taskCount && areReady(awaitedViewIds, awaitedRanges);
                     callback.accept(createProgress(isFinished, sum, taskCount));
                 });
+        if (isOperatorRebuild && metadata.members().size() == 1 && !hasReportedReadiness(metadata, nodeId)) {
+            runIfRebuildFits(metadata, viewIds, advanceTasks, callback);
+        } else {
+            advanceTasks.run();
+        }
     }
 
     @Override
     public void suspend() {
         // Each shard's view host pauses the copying when it sees the job's state.
+    }
+
+    /** A sole replica that waited for disk space would serve no reads, so its rebuild fails before it clears a segment. */
+    private void runIfRebuildFits(
+            ClusterMetadata metadata, List<Integer> viewIds, Runnable action, Consumer<JobProgress> failureCallback) {
+        double rowFraction = (double) job.specification().getRanges().cardinality()
+                / metadata.ranges().size();
+        Consumer<String> failJob = cause ->
+                failureCallback.accept(new JobProgress(job.phase(), false, 0, 0, List.of(), List.of(), 0, 0, 0, cause));
+        views.<Boolean>callAllShards(
+                (host, done) -> done.accept(
+                        viewIds.stream().anyMatch(viewId -> host.hasStartedRebuild(viewId, job.getRebuildNumber()))),
+                startFlags -> {
+                    if (startFlags.contains(true)) {
+                        action.run();
+                    } else {
+                        spaceCheck.checkSpace(
+                                viewIds, rowFraction, shortage -> shortage.ifPresentOrElse(failJob, action));
+                    }
+                });
     }
 
     private boolean mayClearReplica(ClusterMetadata metadata, int range) {

@@ -120,6 +120,11 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public void releaseUnappliedEntries(long index) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void setDurableIndex(long index) {
         throw new UnsupportedOperationException();
     }

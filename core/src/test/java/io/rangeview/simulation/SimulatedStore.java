@@ -23,6 +23,7 @@ public final class SimulatedStore implements Store {
     private @Nullable PersistentTree[] measuredTrees = trees;
     private long diskBytes;
     private long freeDiskBytes = Long.MAX_VALUE;
+    private long compactionBytes;
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
@@ -120,9 +121,21 @@ public final class SimulatedStore implements Store {
         freeDiskBytes = byteCount;
     }
 
+    public void setCompactionBytes(long byteCount) {
+        compactionBytes = byteCount;
+    }
+
     @Override
-    public long measureFreeDiskBytes() {
-        return freeDiskBytes;
+    public long measureFreeDiskBytes(long jobBytes) {
+        return Math.max(0, freeDiskBytes - Math.min(compactionBytes, MAX_COMPACTION_BYTES_PER_JOB_BYTE * jobBytes));
+    }
+
+    @Override
+    public long estimateOverwriteBytes(byte[] start, byte[] end) {
+        return getDiskBytes()
+                - Arrays.stream(durableTrees)
+                        .mapToLong(tree -> PersistentTree.countBytes(PersistentTree.deleteRange(tree, start, end)))
+                        .sum();
     }
 
     @Override

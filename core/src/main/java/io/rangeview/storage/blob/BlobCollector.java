@@ -34,6 +34,10 @@ final class BlobCollector {
     private final Map<Integer, BlobFile> selectedFiles = new HashMap<>();
 
     private volatile long liveBytes;
+
+    /** The relocator's total once it has copied the selected files, or 0 if none is selected. */
+    private volatile long plannedRelocatedBytes;
+
     private boolean hasMovedInlineValues;
 
     BlobCollector(
@@ -71,6 +75,11 @@ final class BlobCollector {
         return new BlobUsage(files.getByteCount(), liveBytes, relocator.getRelocatedBytes());
     }
 
+    /** Returns the bytes that the current round has yet to copy. Thread-safe. */
+    long getPendingBytes() {
+        return Math.max(0, plannedRelocatedBytes - relocator.getRelocatedBytes());
+    }
+
     private void selectFiles() {
         List<BlobFile> countedFiles = files.listCurrentFiles();
         // The newest of them gets its references from a flush that may still be running.
@@ -98,13 +107,15 @@ final class BlobCollector {
 
     /** A round frees its files only at its end, so its copies leave half of the free space to the Raft log and flushes. */
     private void selectFilesThatFit(List<BlobFile> candidates, ReferenceCount count) {
-        long remainingBytes = freeBytes.getAsLong() / 2;
+        long maxBytes = freeBytes.getAsLong() / 2;
+        long remainingBytes = maxBytes;
         for (BlobFile file : candidates) {
             if (count.getLiveBytes(file) <= remainingBytes) {
                 remainingBytes -= count.getLiveBytes(file);
                 selectFile(file);
             }
         }
+        plannedRelocatedBytes = relocator.getRelocatedBytes() + maxBytes - remainingBytes;
         if (selectedFiles.size() < candidates.size()) {
             schedule.recordChanges(0, false);
         }
@@ -134,7 +145,11 @@ final class BlobCollector {
     private void rewriteSelectedFiles() {
         Map<Integer, BlobFile> sourceFiles = Map.copyOf(selectedFiles);
         selectedFiles.clear();
-        relocator.relocateCells(reference -> reference != null && sourceFiles.containsKey(reference.fileNumber()));
+        try {
+            relocator.relocateCells(reference -> reference != null && sourceFiles.containsKey(reference.fileNumber()));
+        } finally {
+            plannedRelocatedBytes = 0;
+        }
         retireFiles(sourceFiles.values());
     }
 

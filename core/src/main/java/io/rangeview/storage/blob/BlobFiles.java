@@ -169,11 +169,6 @@ final class BlobFiles implements AutoCloseable {
         filesByNumber.values().forEach(file -> file.content().close());
     }
 
-    /** Blocks on the file system. */
-    long measureFreeBytes() {
-        return directory.toFile().getUsableSpace();
-    }
-
     private Path getPath(int number) {
         return directory.resolve("cells-" + number + ".blob");
     }

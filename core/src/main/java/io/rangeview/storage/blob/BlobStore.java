@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * {@link BlobCollector} frees the space. Thread-safe. See journal/blob-files.md.
  */
 public final class BlobStore implements AutoCloseable {
+    /** The collector frees garbage before it reaches this fraction of the blob files; see {@link CollectionPolicy}. */
+    private static final double MAX_GARBAGE_FRACTION = 0.3;
+
     private final RocksStore database;
+    private final LongSupplier volumeFreeBytes;
     private final FlushPacer pacer;
     private final long targetFileBytes;
     private final BlobFiles files;
@@ -33,9 +37,15 @@ public final class BlobStore implements AutoCloseable {
     private @Nullable CollectorThread collectorThread;
     private volatile @Nullable BlobCollector collector;
     private volatile long blobBytes;
+    private volatile LongSupplier externalPendingBytes = () -> 0;
 
     /** Takes over {@code database}. */
     public BlobStore(RocksStore database, FlushPacer pacer, BlobOptions options) {
+        this(database, pacer, options, database.getDirectory().toFile()::getUsableSpace);
+    }
+
+    public BlobStore(RocksStore database, FlushPacer pacer, BlobOptions options, LongSupplier volumeFreeBytes) {
+        this.volumeFreeBytes = volumeFreeBytes;
         this.database = database;
         this.pacer = pacer;
         this.targetFileBytes = options.targetFileBytes();
@@ -155,9 +165,31 @@ public final class BlobStore implements AutoCloseable {
         return database.getDiskBytes() + blobBytes;
     }
 
+    public long getPendingCollectionBytes() {
+        BlobCollector startedCollector = collector;
+        return startedCollector == null ? 0 : startedCollector.getPendingBytes();
+    }
+
+    public void setExternalPendingBytes(LongSupplier pendingBytes) {
+        externalPendingBytes = pendingBytes;
+    }
+
+    /** Returns the volume's free space, less the bytes of {@link #setExternalPendingBytes}. */
+    public long measureFreeBytes() {
+        return Math.max(0, volumeFreeBytes.getAsLong() - externalPendingBytes.getAsLong());
+    }
+
     /** See {@link RocksStore#computeCompactionReserveBytes}. */
     public long computeCompactionReserveBytes(long unflushedBytes) {
         return database.computeCompactionReserveBytes(unflushedBytes);
+    }
+
+    /** See {@link io.rangeview.storage.Store#estimateOverwriteBytes}. */
+    public long estimateOverwriteBytes(byte[] start, byte[] end) {
+        refreshStatistics();
+        double garbageFraction =
+                Math.min(database.estimateFraction(Family.LARGE_CELLS, start, end), MAX_GARBAGE_FRACTION);
+        return database.estimateOverwriteBytes(start, end) + (long) (garbageFraction * blobBytes);
     }
 
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */
@@ -179,7 +211,7 @@ public final class BlobStore implements AutoCloseable {
     }
 
     BlobCollector createCollector(LongConsumer collectionPacer) {
-        return createCollector(collectionPacer, files::measureFreeBytes);
+        return createCollector(collectionPacer, this::measureFreeBytes);
     }
 
     BlobCollector createCollector(LongConsumer collectionPacer, LongSupplier freeBytes) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -247,14 +248,26 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
-    public long measureFreeDiskBytes() {
-        Layers currentLayers = layers;
-        long unflushedBytes = currentLayers.active().getByteCount()
-                + (currentLayers.isPreviousDurable()
-                        ? 0
-                        : currentLayers.previous().getByteCount());
-        long reservedBytes = unflushedBytes + database.computeCompactionReserveBytes(unflushedBytes);
-        return Math.max(0, database.getDirectory().toFile().getUsableSpace() - reservedBytes);
+    public long getPendingDiskBytes() {
+        return getUnflushedBytes() + database.getPendingCollectionBytes();
+    }
+
+    @Override
+    public void setExternalPendingBytes(LongSupplier pendingBytes) {
+        database.setExternalPendingBytes(pendingBytes);
+    }
+
+    @Override
+    public long measureFreeDiskBytes(long jobBytes) {
+        long compactionBytes = Math.min(
+                database.computeCompactionReserveBytes(getUnflushedBytes()),
+                MAX_COMPACTION_BYTES_PER_JOB_BYTE * jobBytes);
+        return Math.max(0, database.measureFreeBytes() - getPendingDiskBytes() - compactionBytes);
+    }
+
+    @Override
+    public long estimateOverwriteBytes(byte[] start, byte[] end) {
+        return database.estimateOverwriteBytes(start, end);
     }
 
     @Override
@@ -312,6 +325,14 @@ final class BufferedStore implements Store, AutoCloseable {
         rowCache.close();
         intervalCache.close();
         database.close();
+    }
+
+    private long getUnflushedBytes() {
+        Layers currentLayers = layers;
+        return currentLayers.active().getByteCount()
+                + (currentLayers.isPreviousDurable()
+                        ? 0
+                        : currentLayers.previous().getByteCount());
     }
 
     private byte @Nullable [] readFlushedValue(Family family, byte[] key) {

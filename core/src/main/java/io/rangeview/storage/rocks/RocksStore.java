@@ -30,9 +30,12 @@ import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LevelMetaData;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileMetaData;
 
@@ -204,6 +207,19 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return Math.min(tableFileBytes + unflushedBytes, options.getMaxCompactionReserveBytes());
     }
 
+    /** Overwritten rows stay until their new versions leave level 0, the base level and the other upper levels, which hold under an eighth of the bytes. */
+    public long estimateOverwriteBytes(byte[] start, byte[] end) {
+        return Math.min(
+                estimateFileBytes(Family.ROWS, start, end),
+                options.getMaxCompactionReserveBytes() + tableFileBytes / 8);
+    }
+
+    /** Returns the share of {@code [start, end)} in the table files of {@code family}. */
+    public double estimateFraction(Family family, byte[] start, byte[] end) {
+        return (double) estimateFileBytes(family, start, end)
+                / Math.max(1, estimateFileBytes(family, new byte[] {0}, new byte[] {-1}));
+    }
+
     public long getDiskBytes() {
         return diskBytes;
     }
@@ -231,6 +247,15 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             closeOptions();
         } finally {
             usageLock.unlockWrite(stamp);
+        }
+    }
+
+    private long estimateFileBytes(Family family, byte[] start, byte[] end) {
+        try (Slice startSlice = new Slice(start);
+                Slice endSlice = new Slice(end)) {
+            List<Range> ranges = List.of(new Range(startSlice, endSlice));
+            return use(() ->
+                    database.getApproximateSizes(getHandle(family), ranges, SizeApproximationFlag.INCLUDE_FILES)[0]);
         }
     }
 

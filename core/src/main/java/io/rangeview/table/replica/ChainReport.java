@@ -38,7 +38,11 @@ record ChainReport(
         /** The sender cannot apply the entry at the index. The chain is unused. */
         APPLY_FAILURE,
         /** Relays a pending report of the sender's {@link DriftReporter}, with its id as the chain. The epoch and index are unused. */
-        DRIFT
+        DRIFT,
+        /** Asks for a {@link #VERIFIED_INDEX}; see {@link LogReleaser}. The index and chain are unused. */
+        VERIFIED_INDEX_QUERY,
+        /** The sender's rows are intact, and another voter has confirmed them at the index. The chain is unused. */
+        VERIFIED_INDEX
     }
 
     ChainReport(
@@ -50,6 +54,17 @@ record ChainReport(
             DamagedTables damagedTables,
             ReplicaAudit.Result auditResult) {
         this(kind, range, epoch, index, chain, damagedTables, auditResult, List.of());
+    }
+
+    static ChainReport createIndexReport(Kind kind, RangeMember sender, long index) {
+        return new ChainReport(
+                kind,
+                sender.getKeyspace().range(),
+                sender.getEpoch(),
+                index,
+                0,
+                DamagedTables.NONE,
+                ReplicaAudit.Result.FAILED);
     }
 
     boolean isSenderDamaged() {

@@ -61,6 +61,7 @@ public final class RangeMember implements StateMachine {
     private final RaftGroup group;
     private @Nullable BaseReplica replica;
     private @Nullable SnapshotReceiver receiver;
+    private @Nullable LogReleaser logReleaser;
     private boolean isClosed;
     private long servingStartNanos;
 
@@ -184,10 +185,6 @@ public final class RangeMember implements StateMachine {
         return host.getProposalPrefetcher();
     }
 
-    long sumSnapshotBytes(long minBytes) {
-        return host.sumSnapshotBytes(minBytes);
-    }
-
     int getEpoch() {
         return epoch;
     }
@@ -253,6 +250,21 @@ public final class RangeMember implements StateMachine {
         }
     }
 
+    /** Answers the {@link LogReleaser} of {@code nodeId}, unless this replica's rows are in doubt. */
+    void sendVerifiedIndex(long nodeId) {
+        if (replica != null && !isSuspect && driftedTableIds.isEmpty() && !replica.isDamaged()) {
+            var report = ChainReport.createIndexReport(
+                    ChainReport.Kind.VERIFIED_INDEX, this, replica.getVerifier().getVerifiedIndex());
+            environment.transport().send(nodeId, Channel.CHAIN, report);
+        }
+    }
+
+    void handleVerifiedIndex(long nodeId, long index) {
+        if (logReleaser != null) {
+            logReleaser.handleVerifiedIndex(nodeId, index);
+        }
+    }
+
     void handleDrift(String cause) {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
         environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
@@ -273,6 +285,9 @@ public final class RangeMember implements StateMachine {
     }
 
     void handleTick() {
+        if (logReleaser != null && receiver != null) {
+            logReleaser.queryPeersIfDue(!receiver.needsTransfer() && !receiver.isAwaitingSpace());
+        }
         if (replica != null) {
             replica.handleTick();
         }
@@ -395,14 +410,7 @@ public final class RangeMember implements StateMachine {
     private void announceApplyFailure(AppliedPosition position) {
         long failedIndex = applyFailures.getFailedIndex(getNodeId());
         if (failedIndex > position.index()) {
-            var report = new ChainReport(
-                    ChainReport.Kind.APPLY_FAILURE,
-                    keyspace.range(),
-                    epoch,
-                    failedIndex,
-                    0,
-                    DamagedTables.NONE,
-                    ReplicaAudit.Result.FAILED);
+            var report = ChainReport.createIndexReport(ChainReport.Kind.APPLY_FAILURE, this, failedIndex);
             getReplicaIds().stream()
                     .filter(nodeId -> nodeId != getNodeId())
                     .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
@@ -464,6 +472,7 @@ public final class RangeMember implements StateMachine {
 
     private void startServing(RangeState state) {
         receiver = null;
+        logReleaser = null;
         servingStartNanos = environment.runtime().getNowNanos();
         replica = host.createReplica(this, state);
         group.setEligibleForLeadership(true);
@@ -474,6 +483,7 @@ public final class RangeMember implements StateMachine {
         closeReplica();
         fallbackPosition = isDrifted ? position : null;
         receiver = new SnapshotReceiver(environment, host.getStore(), this, position, base, isDrifted);
+        logReleaser = new LogReleaser(environment, host.getRaftHost().getRaftLog(), this);
         group.setEligibleForLeadership(false);
     }
 

@@ -1,7 +1,6 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.metrics.Counters;
@@ -18,7 +17,7 @@ import java.util.function.Supplier;
  * @param metadataSupplier returns the metadata that the shard's components have been told of
  * @param queueBytes the size limit of the entries that are being applied, however many ranges share it
  * @param largeEntryPermits shared by all shards; see {@link LargeEntryPermit}
- * @param diskUsageSupplier blocks on the file system
+ * @param snapshotReservations shared by all shards
  */
 public record ReplicaEnvironment(
         ShardRuntime runtime,
@@ -31,7 +30,7 @@ public record ReplicaEnvironment(
         Counters counters,
         long queueBytes,
         Semaphore largeEntryPermits,
-        Supplier<DiskUsage> diskUsageSupplier) {
+        SnapshotReservations snapshotReservations) {
     ClusterMetadata getMetadata() {
         return metadataSupplier.get();
     }

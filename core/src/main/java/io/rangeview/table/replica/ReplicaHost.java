@@ -220,17 +220,6 @@ public final class ReplicaHost {
                 .forEach(receiver -> receiver.startTransfer(snapshotTransfers));
     }
 
-    /** Returns the size of the running transfers that have at least {@code minBytes}. Smaller ones give way when space is short. */
-    long sumSnapshotBytes(long minBytes) {
-        return listMembers().stream()
-                .map(RangeMember::getReceiver)
-                .filter(Objects::nonNull)
-                .filter(SnapshotReceiver::isTransferring)
-                .mapToLong(SnapshotReceiver::getReceivedBytes)
-                .filter(byteCount -> byteCount >= minBytes)
-                .sum();
-    }
-
     SchemaCache getSchemaCache() {
         return schemaCache;
     }
@@ -338,6 +327,14 @@ public final class ReplicaHost {
         }
         if (report.kind() == ChainReport.Kind.APPLY_FAILURE) {
             member.getApplyFailures().recordFailure(senderId, report.index());
+            return;
+        }
+        if (report.kind() == ChainReport.Kind.VERIFIED_INDEX_QUERY) {
+            member.sendVerifiedIndex(senderId);
+            return;
+        }
+        if (report.kind() == ChainReport.Kind.VERIFIED_INDEX) {
+            member.handleVerifiedIndex(senderId, report.index());
             return;
         }
         if (report.kind() != ChainReport.Kind.PIN) {

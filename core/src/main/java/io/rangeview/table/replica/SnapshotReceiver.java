@@ -66,6 +66,9 @@ final class SnapshotReceiver {
 
     private @Nullable IncomingTransfer transfer;
 
+    /** That of the latest transfer. */
+    private SnapshotReservations.@Nullable Reservation reservation;
+
     private enum Stage {
         IDLE,
         TRANSFERRING,
@@ -75,8 +78,8 @@ final class SnapshotReceiver {
     private record HeldRows(
             Optional<SnapshotBase> progress, Map<Integer, Long> keptDigests, boolean hasState, long freeBytes) {}
 
-    /** {@code byteCount} is null if the chunk was not stored, because the staged ones could not be installed in {@code freeBytes}. */
-    private record StoredChunk(@Nullable CheckedRead<Long> byteCount, long freeBytes) {}
+    /** {@code byteCount} is null if the chunk was not stored, because the staged ones could not be installed in the free space. */
+    private record StoredChunk(@Nullable CheckedRead<Long> byteCount, boolean isPauseRequired) {}
 
     /** Creates a receiver for a replica that had reached {@code position}, with an {@code intactBase} if its rows are right. */
     SnapshotReceiver(
@@ -119,10 +122,6 @@ final class SnapshotReceiver {
         return stage == Stage.TRANSFERRING;
     }
 
-    long getReceivedBytes() {
-        return receivedBytes;
-    }
-
     boolean isAwaitingSpace() {
         return isAwaitingSpace;
     }
@@ -158,7 +157,10 @@ final class SnapshotReceiver {
                         writer.requiresStaging(),
                         measureFreeBytes()),
                 held -> {
-                    if (held.freeBytes() <= requiredFreeBytes) {
+                    reservation = held.freeBytes() > requiredFreeBytes
+                            ? environment.snapshotReservations().openReservation(requiredFreeBytes > 0)
+                            : null;
+                    if (reservation == null) {
                         postponeTransfer();
                         return;
                     }
@@ -173,7 +175,7 @@ final class SnapshotReceiver {
                             base,
                             held.keptDigests(),
                             marker.position().index() == 0 && !held.hasState());
-                    transfer = endpoint.startTransfer(sourceId, request, new Sink(writer));
+                    transfer = endpoint.startTransfer(sourceId, request, new Sink(writer, reservation));
                     long alternativeId = findNextSource();
                     if (mayChangeSource() && alternativeId != ShardRuntime.NO_NODE) {
                         transfer.setAlternativeSource(alternativeId);
@@ -183,7 +185,7 @@ final class SnapshotReceiver {
 
     /** The next owner of the range's keys then completes or deletes what was stored. */
     void close() {
-        stage = Stage.ENDED;
+        endTransfer(Stage.ENDED);
         closeTransfer();
     }
 
@@ -207,17 +209,7 @@ final class SnapshotReceiver {
 
     /** Blocks on the file system. */
     private long measureFreeBytes() {
-        return environment.diskUsageSupplier().get().freeBytes();
-    }
-
-    /** An installation writes the staged rows again and cannot pause, so it needs room for {@code installedBytes} before the last chunk is staged. */
-    private StoredChunk storeChunk(SnapshotWriter writer, SnapshotChunk chunk, long installedBytes) {
-        long freeBytes = measureFreeBytes();
-        if (freeBytes < installedBytes && writer.requiresStaging()) {
-            writer.abandonTransfer();
-        }
-        return new StoredChunk(
-                writer.isAbandoned() ? null : CheckedRead.run(() -> writer.storeChunk(chunk)), freeBytes);
+        return environment.snapshotReservations().measureFreeBytes();
     }
 
     /** A full disk would stop the node, whereas a member without rows still votes. */
@@ -225,7 +217,14 @@ final class SnapshotReceiver {
         isAwaitingSpace = true;
         closeTransfer();
         recordFailure();
-        stage = Stage.IDLE;
+        endTransfer(Stage.IDLE);
+    }
+
+    private void endTransfer(Stage nextStage) {
+        stage = nextStage;
+        if (reservation != null) {
+            reservation.close();
+        }
     }
 
     private void recordFailure() {
@@ -245,7 +244,7 @@ final class SnapshotReceiver {
         intactBase = null;
         isSourceCheckRequired = true;
         nextSlot--;
-        stage = Stage.IDLE;
+        endTransfer(Stage.IDLE);
     }
 
     private List<Long> getReplicas() {
@@ -267,9 +266,9 @@ final class SnapshotReceiver {
                         "Range {}: copying all rows again: {}",
                         member.getKeyspace().range(),
                         result.driftCause());
-                stage = Stage.IDLE;
+                endTransfer(Stage.IDLE);
             } else if (step.isLast()) {
-                stage = Stage.ENDED;
+                endTransfer(Stage.ENDED);
                 if (writer.hasReplacedDriftedRows()) {
                     LOGGER.warn(
                             "Range {}: the snapshot has replaced rows that had drifted",
@@ -301,9 +300,22 @@ final class SnapshotReceiver {
 
     private final class Sink implements ChunkSink {
         private final SnapshotWriter writer;
+        private final SnapshotReservations.Reservation chunkReservation;
 
-        Sink(SnapshotWriter writer) {
+        Sink(SnapshotWriter writer, SnapshotReservations.Reservation chunkReservation) {
             this.writer = writer;
+            this.chunkReservation = chunkReservation;
+        }
+
+        private StoredChunk storeChunk(SnapshotChunk chunk) {
+            if (!writer.isAbandoned()
+                    && writer.requiresStaging()
+                    && !chunkReservation.tryReserveChunk(chunk.countBytes(), chunk.isLast())) {
+                writer.abandonTransfer();
+            }
+            boolean isPauseRequired = !writer.requiresStaging() && measureFreeBytes() == 0;
+            return new StoredChunk(
+                    writer.isAbandoned() ? null : CheckedRead.run(() -> writer.storeChunk(chunk)), isPauseRequired);
         }
 
         @Override
@@ -317,14 +329,20 @@ final class SnapshotReceiver {
             IncomingTransfer chunkTransfer = transfer;
             receivedBytes += chunk.countBytes();
             long ownBytes = receivedBytes;
-            long installedBytes = member.sumSnapshotBytes(ownBytes);
-            runOnWorker(() -> storeChunk(writer, chunk, installedBytes), stored -> {
+            runOnWorker(() -> storeChunk(chunk), stored -> {
                 CheckedRead<Long> result = stored.byteCount();
                 boolean isTransferOpen = chunkTransfer != null && chunkTransfer.equals(transfer);
                 if (result == null) {
                     if (isTransferOpen || state != null) {
+                        if (requiredFreeBytes == 0) {
+                            LOGGER.warn(
+                                    "Range {}: the snapshot waits for free disk space of twice its size",
+                                    member.getKeyspace().range());
+                        }
                         requiredFreeBytes = 2 * ownBytes;
                         postponeTransfer();
+                        // The store frees the staged chunks only after their deletion is flushed.
+                        member.handleFlushRequired();
                     }
                     return;
                 }
@@ -335,7 +353,7 @@ final class SnapshotReceiver {
                     return;
                 }
                 environment.counters().add(Counters.Counter.RESTORED_BYTES, byteCount);
-                if (stored.freeBytes() == 0 && isTransferOpen) {
+                if (stored.isPauseRequired() && isTransferOpen) {
                     postponeTransfer();
                     return;
                 }
@@ -354,7 +372,7 @@ final class SnapshotReceiver {
                 recordFailure();
             }
             transfer = null;
-            stage = Stage.IDLE;
+            endTransfer(Stage.IDLE);
         }
     }
 }

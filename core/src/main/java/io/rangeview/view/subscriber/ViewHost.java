@@ -77,7 +77,7 @@ public final class ViewHost {
         this.storage = storage;
         this.writer = new ViewWriter(environment.runtime(), storage, gate, registry);
         this.checkpointer = new BuildCheckpointer(environment.runtime(), storage.getStore(), writer);
-        this.diskGuard = new CopyDiskGuard(environment.runtime(), storage.getStore(), this::handleDiskStateChange);
+        this.diskGuard = new CopyDiskGuard(environment, storage, registry, this::handleDiskStateChange);
         FrameWriter frameWriter = new FrameWriter(
                 environment, storage.getStore(), writer, checkpointer, diskGuard, gate.getMoveHistory());
         this.segments = new SegmentLifecycle(
@@ -197,6 +197,11 @@ public final class ViewHost {
         }
     }
 
+    public boolean hasStartedRebuild(int viewId, long rebuildNumber) {
+        return registry.listFeeds(viewId, _ -> true).stream()
+                .anyMatch(feed -> feed.getRebuildNumber() == rebuildNumber);
+    }
+
     public TaskCounts countTasks(int viewId, IntPredicate baseRanges) {
         List<IncomingFeed> feeds = registry.listFeeds(viewId, baseRanges);
         long finishedCount = feeds.stream()
@@ -293,7 +298,7 @@ public final class ViewHost {
     }
 
     private void handleTick() {
-        diskGuard.sampleIfDue();
+        diskGuard.handleTick();
         writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
         if (!registry.listViews().isEmpty()) {
             checkpointer.flushIfDue(registry::listGroups);

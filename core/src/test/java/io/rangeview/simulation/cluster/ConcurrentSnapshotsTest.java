@@ -8,7 +8,6 @@ import io.rangeview.node.Node;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.SimulatedStore;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ final class ConcurrentSnapshotsTest {
     private static final int TABLE_BYTES = ROW_COUNT * MANIFEST_BYTES;
 
     @Test
-    @ExpectedFailure(message = "[four shards]")
     void snapshotsOfAllShardsTakeAtMostOneReplicaFromTheReserve() {
         int replicaBytes = TABLE_BYTES / ShipmentCluster.RANGE_COUNT;
         int freeBytes = TABLE_BYTES * 13 / 10;

@@ -9,17 +9,25 @@ import static io.rangeview.simulation.cluster.BackupFixtures.startJob;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Store;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class JobDiskSpaceTest {
     private static final int ROW_COUNT = 100;
+    private static final MetadataCommand REBUILD =
+            new MetadataCommand.StartJob(new JobSpecification(JobKind.REBUILD, DRIVER_VIEW.id(), 0, 0, false));
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
 
@@ -69,6 +77,87 @@ final class JobDiskSpaceTest {
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 2, 10);
         setUnreservedBytes(machine, 1L << 30);
         cluster.assertConvergence(10 * ROW_COUNT);
+    }
+
+    @Test
+    void restoresASmallTableBelowTheCompactionReserve() {
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 500);
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        setUnreservedBytes(cluster.getMachine(2), 1 << 20);
+        cluster.getMachine(2).getDisk().getBaseStore().setCompactionBytes(1 << 30);
+
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+    }
+
+    @Test
+    void buildsAndRebuildsASmallViewBelowTheCompactionReserve() {
+        cluster.writeRows(cluster.getMachine(0), 10 * ROW_COUNT, 1, 10_000);
+        setUnreservedBytes(cluster.getMachine(2), 50 << 20);
+        cluster.getMachine(2).getDisk().getViewStore().setCompactionBytes(1 << 30);
+
+        cluster.createView(DRIVER_VIEW);
+
+        assertThat(awaitJob(cluster, BackupFixtures.submitCommand(cluster, REBUILD))
+                        .state())
+                .isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void aBuildThatWaitsForCompactionSpaceStillWaitsAfterARestart() {
+        for (int id = 0; id < 3 * ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, 1, 100_000))));
+        }
+        Machine machine = cluster.getMachine(2);
+        setUnreservedBytes(machine, 60 << 20);
+        machine.getDisk().getViewStore().setCompactionBytes(1 << 30);
+        cluster.startView(DRIVER_VIEW);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        machine.getProcess().kill();
+        machine.start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.listStoredRows(machine, DRIVER_VIEW).size()).isBetween(ROW_COUNT, 3 * ROW_COUNT - 1);
+    }
+
+    @Test
+    void aSoleReplicaStartsOnlyARebuildThatItCanFinish() {
+        var soleCluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE, DRIVER_VIEW));
+        Machine machine = soleCluster.getMachine(0);
+        machine.allowJobFailures();
+        for (int id = 0; id < ROW_COUNT; id++) {
+            soleCluster.write(
+                    Shipments.TABLE,
+                    List.of(Values.encodeInt(id)),
+                    List.of(ShipmentCluster.createUpsert(0, 1, 100_000)));
+        }
+        var store = machine.getDisk().getViewStore();
+        store.setCompactionBytes(10 << 20);
+        setUnreservedBytes(machine, 5 << 20);
+
+        assertThat(rebuildView(soleCluster).failure()).contains("the rebuild needs", "the view is unchanged");
+        assertThat(soleCluster.countRows(0, DRIVER_VIEW)).isPositive();
+
+        setUnreservedBytes(machine, 25 << 20);
+        long initialBytes = store.getWrittenBytes();
+        store.setWriteListener(_ -> {
+            long writtenBytes = store.getWrittenBytes() - initialBytes;
+            store.setCompactionBytes((10 << 20) + writtenBytes);
+            setUnreservedBytes(machine, (25 << 20) - writtenBytes);
+        });
+        assertThat(rebuildView(soleCluster).state()).isEqualTo(JobState.DONE);
+    }
+
+    private static Job rebuildView(ScriptedCluster target) {
+        long jobId = target.callNode(0, node -> node.getMetadataService().submit(REBUILD))
+                .jobId();
+        Supplier<Job> job = () -> target.getMachine(0).getMetadata().findJob(jobId);
+        target.waitUntil(
+                "the rebuild ends",
+                Duration.ofMinutes(2),
+                () -> job.get() != null && job.get().state().isTerminal());
+        return job.get();
     }
 
     private static void setUnreservedBytes(Machine machine, long byteCount) {

@@ -115,7 +115,6 @@ final class RangeSalvageTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[trimmed entries]")
     void theLogOfAnOmittedRangeIsTrimmed() {
         var smallLogCluster = new ShipmentCluster(1, 3, 1, 64 << 20, SimulatedProcess.SMALL_LOG_OPTIONS);
         Machine machine = smallLogCluster.getMachine(2);
@@ -132,6 +131,33 @@ final class RangeSalvageTest {
         assertThat(machine.getProcess().getRaftLog().getBaseIndex(0))
                 .as("trimmed entries")
                 .isGreaterThan(lastIndex);
+    }
+
+    @Test
+    void anOmittedRangeWithATrimmedLogRestartsAndFetchesItsRows() {
+        ShipmentCluster smallLogCluster = writeBesideOmittedRanges(1);
+        Machine machine = smallLogCluster.getMachine(1);
+        assertThat(machine.getProcess().getRaftLog().getBaseIndex(0)).isGreaterThan(ROW_COUNT);
+
+        machine.getProcess().kill();
+        machine.start();
+        smallLogCluster.runFor(Duration.ofSeconds(10));
+        smallLogCluster.getMachine(2).getProcess().kill();
+        machine.setDiskUsage(DiskUsage.UNLIMITED);
+        smallLogCluster.runFor(Duration.ofSeconds(20));
+        smallLogCluster.writeRows(machine, ROW_COUNT + 1, 99, 10);
+
+        assertThat(ClusterFixtures.listFailedReads(smallLogCluster, machine, Shipments.TABLE))
+                .isEmpty();
+        assertThat(smallLogCluster.listStoredRows(machine, Shipments.TABLE)).hasSize(ROW_COUNT + 1);
+    }
+
+    @Test
+    void omittedRangesKeepTheEntriesThatOnlyOneReplicaHasApplied() {
+        ShipmentCluster smallLogCluster = writeBesideOmittedRanges(2);
+
+        assertThat(smallLogCluster.getMachines().subList(1, 3))
+                .allMatch(machine -> machine.getProcess().getRaftLog().getBaseIndex(0) < ROW_COUNT);
     }
 
     @Test
@@ -203,6 +229,17 @@ final class RangeSalvageTest {
         restartWithoutRecord(soleCluster, 1);
 
         assertThat(soleCluster.countRows(0, Shipments.TABLE)).isEqualTo(ROW_COUNT);
+    }
+
+    private ShipmentCluster writeBesideOmittedRanges(int omittedCount) {
+        var smallLogCluster = new ShipmentCluster(1, 3, 1, 64 << 20, SimulatedProcess.SMALL_LOG_OPTIONS);
+        smallLogCluster.getMachines().subList(1, 1 + omittedCount).forEach(this::restartWithoutSpace);
+        smallLogCluster.runFor(Duration.ofSeconds(30));
+        for (int driver = 0; driver < 5; driver++) {
+            smallLogCluster.writeRows(smallLogCluster.getMachine(0), ROW_COUNT, driver, 8_000);
+        }
+        smallLogCluster.runFor(Duration.ofSeconds(10));
+        return smallLogCluster;
     }
 
     private List<Machine> restartTwoMachinesWithoutSpace() {

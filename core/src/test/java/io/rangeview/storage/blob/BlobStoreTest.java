@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -133,6 +134,19 @@ final class BlobStoreTest {
         assertThat(collector.getUsage().relocatedBytes()).isBetween(1L, freeBytes / 2);
         assertThat(measureBlobBytes()).isLessThan(LIVE_BYTES);
         assertCells(store, expectedCells);
+    }
+
+    @Test
+    void announcesTheBytesOfARoundUntilTheyAreCopied() {
+        writeCellsInFourFiles();
+        deleteCells(index -> index % 3 == 0);
+        var pendingBytes = new LongSummaryStatistics();
+        collector = store.createCollector(_ -> pendingBytes.accept(collector.getPendingBytes()));
+
+        collector.collectGarbage();
+
+        assertThat(pendingBytes.getMax()).isGreaterThan(collector.getUsage().relocatedBytes() * 9 / 10);
+        assertThat(collector.getPendingBytes()).isZero();
     }
 
     @Test
@@ -519,7 +533,10 @@ final class BlobStoreTest {
         try (Stream<Path> files = Files.list(directory)) {
             Path copy = Files.createDirectory(root.resolve(name));
             for (Path file : files.toList()) {
-                Files.copy(file, copy.resolve(file.getFileName()));
+                // RocksDB deletes old options files in the background, and reads none when it opens.
+                if (!file.getFileName().toString().startsWith("OPTIONS-")) {
+                    Files.copy(file, copy.resolve(file.getFileName()));
+                }
             }
             return copy;
         } catch (IOException exception) {

@@ -1,0 +1,94 @@
+package io.rangeview.storage.buffer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.blob.BlobOptions;
+import io.rangeview.storage.blob.BlobStore;
+import io.rangeview.storage.rocks.FlushPacer;
+import io.rangeview.storage.rocks.RocksLibrary;
+import io.rangeview.storage.rocks.RocksOptions;
+import io.rangeview.storage.rocks.RocksStore;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
+
+/** A view store with two tables of {@link #TABLE_BYTES}, on a volume with constant free space. */
+final class FreeDiskBytesTest {
+    private static final long FREE_BYTES = 100_000_000;
+    private static final long TABLE_BYTES = 1_000_000;
+    private static final long BUFFER_BYTES = 8 << 20;
+
+    private final FlushPacer pacer = new FlushPacer();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private Cache cache;
+    private BufferedStore store;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) {
+        cache = new LRUCache(1 << 20);
+        var role = RocksOptions.Role.VIEW;
+        var database = new RocksStore(directory, new RocksOptions(role, cache, pacer, BUFFER_BYTES));
+        var blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, BUFFER_BYTES), () -> FREE_BYTES);
+        store = new BufferedStore(blobStore, new RowCache(0), new IntervalCache(0), BUFFER_BYTES, "flush");
+        writeTable(Family.ROWS, 1);
+        writeTable(Family.ROWS, 2);
+        store.flush();
+        blobStore.refreshStatistics();
+    }
+
+    static {
+        RocksLibrary.load();
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+        pacer.close();
+        cache.close();
+    }
+
+    @Test
+    void reservesAWholeCompactionOnlyForALargeJob() {
+        assertThat(store.measureFreeDiskBytes(TABLE_BYTES)).isEqualTo(FREE_BYTES - store.getDiskBytes());
+        assertThat(store.measureFreeDiskBytes()).isLessThan(FREE_BYTES - 2 * TABLE_BYTES);
+        assertThat(store.measureFreeDiskBytes(1_000)).isEqualTo(FREE_BYTES - 4_000);
+    }
+
+    @Test
+    void subtractsItsOwnAndExternalPendingWrites() {
+        store.setExternalPendingBytes(() -> 7);
+        assertThat(store.measureFreeDiskBytes(0)).isEqualTo(FREE_BYTES - 7);
+
+        writeTable(Family.ROWS, 3);
+        assertThat(store.measureFreeDiskBytes(0)).isLessThan(FREE_BYTES - TABLE_BYTES);
+    }
+
+    @Test
+    void estimatesAnOverwriteFromTheRowsAndLargeCellsOfItsKeys() {
+        long rowBytes = store.estimateOverwriteBytes(new byte[] {1}, new byte[] {2});
+        assertThat(rowBytes).isBetween(TABLE_BYTES * 9 / 10, TABLE_BYTES * 11 / 10);
+
+        writeTable(Family.LARGE_CELLS, 1);
+        store.flush();
+        assertThat(store.estimateOverwriteBytes(new byte[] {1}, new byte[] {2}) - rowBytes)
+                .isBetween(TABLE_BYTES / 4, TABLE_BYTES / 2);
+        assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {4})).isZero();
+    }
+
+    private void writeTable(Family family, int tableId) {
+        WriteSet writes = new WriteSet();
+        for (int index = 0; index < 100; index++) {
+            byte[] value = new byte[(int) (TABLE_BYTES / 100)];
+            random.nextBytes(value);
+            writes.put(family, new byte[] {(byte) tableId, (byte) index}, value);
+        }
+        store.write(writes);
+    }
+}
