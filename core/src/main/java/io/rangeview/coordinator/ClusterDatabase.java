@@ -60,6 +60,7 @@ public final class ClusterDatabase implements Database {
     private final SchemaChanger schemaChanger;
     private final BatchGate batchGate;
     private final PendingResultMemory bucketMemory;
+    private final ReferenceMemory referenceMemory;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
@@ -75,6 +76,7 @@ public final class ClusterDatabase implements Database {
         this.writeRouter = new WriteRouter(layout, firstShard.runtime().incarnation(), this::getCoordinator);
         this.batchGate = new BatchGate(loop);
         this.bucketMemory = new PendingResultMemory(firstShard.queueBytes() * coordinators.size());
+        this.referenceMemory = new ReferenceMemory(2 * firstShard.queueBytes() * coordinators.size());
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         new FormatUpgrader(this, loop, this::readLargeColumns).start();
         reachableNodeIds.add(nodeId);
@@ -348,7 +350,9 @@ public final class ClusterDatabase implements Database {
         if (baseTable == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
         }
-        return new ReferenceResolver(getCoordinator(range), this::startRead, layout, baseTable, request).readRows();
+        return new ReferenceResolver(
+                        getCoordinator(range), this::startRead, referenceMemory, layout, baseTable, request)
+                .readRows();
     }
 
     private ReadResult addLaterRanges(ReadResult result, ReadRequest read, KeyRange requestedKeys) {

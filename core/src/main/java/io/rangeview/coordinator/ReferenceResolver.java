@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -17,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,7 @@ final class ReferenceResolver {
 
     private final ShardCoordinator coordinator;
     private final RangeReader rangeReader;
+    private final ReferenceMemory memory;
     private final ReadRequest request;
     private final Table baseTable;
     private final RangeLayout layout;
@@ -61,11 +62,13 @@ final class ReferenceResolver {
     ReferenceResolver(
             ShardCoordinator coordinator,
             RangeReader rangeReader,
+            ReferenceMemory memory,
             RangeLayout layout,
             Table baseTable,
             ReadRequest request) {
         this.coordinator = coordinator;
         this.rangeReader = rangeReader;
+        this.memory = memory;
         this.layout = layout;
         this.baseTable = baseTable;
         this.request = request;
@@ -89,22 +92,43 @@ final class ReferenceResolver {
     private CompletableFuture<@Nullable ReadResult> handleViewResult(ReadResult viewResult, int viewRowLimit) {
         if (viewResult.hasBaseReferences()) {
             return CompletableFuture.completedFuture(viewResult)
-                    .thenComposeAsync(result -> resolveRows(result, viewRowLimit), getLoop());
+                    .thenComposeAsync(result -> reserveAndResolveRows(result, viewRowLimit), getLoop());
         }
         // In step 3, the view may have lost its references meanwhile. Such a result has no keys at which to truncate
         // it.
         return viewResult.rowCount() > request.rowLimit() ? readRows() : CompletableFuture.completedFuture(viewResult);
     }
 
-    private Executor getLoop() {
+    private EventLoop getLoop() {
         return coordinator.getEnvironment().runtime().loop();
     }
 
-    private CompletableFuture<@Nullable ReadResult> resolveRows(ReadResult viewResult, int viewRowLimit) {
+    private CompletableFuture<@Nullable ReadResult> reserveAndResolveRows(ReadResult viewResult, int viewRowLimit) {
         ReferencingResult result = new ReferencingResult(baseTable, request, viewResult);
+        long valueBytes = result.getRows().stream()
+                .flatMap(row -> row.getCells().stream())
+                .mapToLong(cell -> cell.cell().getValueLength())
+                .sum();
+        if (memory.tryReserveBytes(valueBytes)) {
+            return resolveRows(result, viewResult, viewRowLimit, valueBytes);
+        }
+        // Decoded rows take several times the size of viewResult, so a waiting read does not keep them.
+        return memory.awaitReservation(valueBytes, viewResult.rows().length, getLoop())
+                .thenComposeAsync(
+                        _ -> resolveRows(
+                                new ReferencingResult(baseTable, request, viewResult),
+                                viewResult,
+                                viewRowLimit,
+                                valueBytes),
+                        getLoop());
+    }
+
+    private CompletableFuture<@Nullable ReadResult> resolveRows(
+            ReferencingResult result, ReadResult viewResult, int viewRowLimit, long reservedBytes) {
         boolean endsAtRowLimit = viewResult.rowCount() == viewRowLimit && viewResult.remainingKeys() != null;
         return fetchValues(result, request.withSnapshots(request.retention(), viewResult.snapshotIds()))
                 .thenCompose(_ -> readCurrentRows(result))
+                .whenComplete((_, _) -> memory.releaseBytes(reservedBytes))
                 .thenCompose(_ -> {
                     ReadResult resolvedResult = result.buildResult();
                     boolean needsMoreRows = endsAtRowLimit

@@ -6,13 +6,17 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The bytes that one statement makes a node hold at once, as its messages show them. */
@@ -46,6 +51,41 @@ final class StatementMemoryTest {
         assertThat(cluster.readPage(view, keys, false, 1).rowCount()).isEqualTo(1);
 
         assertThat(messageBytes.getSum()).as("bytes sent to the coordinator").isLessThan(2 << 20);
+    }
+
+    @Test
+    void readsOfReferencesWaitForMemoryWhileRepliesAreLost() {
+        int queueBytes = 1 << 20;
+        int rowCount = 20;
+        int manifestBytes = 10_000;
+        ShipmentCluster cluster = new ShipmentCluster(1, 6, 16, queueBytes, ShipmentCluster.LARGE_LOG_OPTIONS);
+        Machine coordinator = cluster.getMachine(0);
+        Table view = Shipments.withReferences(DRIVER_VIEW);
+        cluster.createView(view);
+        for (int id = 0; id < rowCount; id++) {
+            cluster.waitFor(cluster.startWrite(coordinator, id, List.of(createUpsert(0, 1, manifestBytes))));
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+        LongSummaryStatistics replyBytes = new LongSummaryStatistics();
+        cluster.getCluster().getNetwork().setFilter((_, receiverId, channel, message) -> {
+            boolean hasValues = channel == Channel.REQUEST
+                    && receiverId == getNodeId(coordinator)
+                    && message.length > manifestBytes;
+            replyBytes.accept(hasValues ? message.length : 0);
+            return hasValues;
+        });
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(view, List.of(Values.encodeInt(1))));
+        ReadRequest request = ModelRow.createRequest(view, 0, keys, false, rowCount, false);
+
+        List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            reads.add(cluster.call(coordinator, node -> node.getDatabase().read(request)));
+            cluster.runFor(Duration.ofMillis(1));
+        }
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+
+        assertThat(replyBytes.getSum()).as("bytes fetched for unfinished reads").isBetween(1L, 3L * queueBytes);
+        assertThat(reads).allMatch(read -> cluster.waitFor(read).rowCount() == rowCount);
     }
 
     @Test
