@@ -67,6 +67,28 @@ final class StatementStateMemoryTest {
     }
 
     @Test
+    void endsPagesOfMediumSizeEarlyWhileManyAreUnfinished() {
+        PreparedStatement insert = fixture.prepareStatement("INSERT INTO photos (depot, id, photo) VALUES (?, 0, ?)");
+        fixture.executePrepared(insert, new byte[] {1}, new byte[200_000]);
+        fixture.executePrepared(insert, new byte[] {2}, new byte[1]);
+        QueryProcessor processor =
+                new QueryProcessor(fixture.database, List.of(), true, fixture, 1 << 20, Runnable::run);
+        String query = "SELECT photo FROM photos WHERE depot IN (0x01, 0x02)";
+
+        // The second round shows that the pages have released their memory.
+        for (int round = 0; round < 2; round++) {
+            List<CompletableFuture<QueryResult>> reads = IntStream.range(0, READ_COUNT)
+                    .mapToObj(_ ->
+                            processor.executeQuery(query, QueryOptions.DEFAULT.withPage(100, null), fixture.client))
+                    .toList();
+
+            assertThat(reads.stream().map(read -> (QueryResult.Rows) fixture.waitForResult(read)))
+                    .filteredOn(page -> page.rowCount() == 1 && page.pagingState() != null)
+                    .hasSizeBetween(READ_COUNT / 4, READ_COUNT - 5);
+        }
+    }
+
+    @Test
     void limitsPartitionKeysWithUserTypesWhileItRemovesDuplicates() {
         fixture.executeQuery("CREATE TYPE site (code blob)");
         fixture.executeQuery("CREATE TABLE docks (site frozen<site>, id int, load int, PRIMARY KEY ((site, id)))");

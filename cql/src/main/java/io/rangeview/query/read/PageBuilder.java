@@ -40,12 +40,21 @@ final class PageBuilder implements RowOutput {
 
     /** With {@code isPaged}, the page may end before it has {@code rowLimit} rows. */
     PageBuilder(CompiledSelect select, Execution execution, long rowLimit, boolean isPaged) {
+        this(select, execution, rowLimit, isPaged, execution.resultMemory().createScanReservation());
+    }
+
+    PageBuilder(
+            CompiledSelect select,
+            Execution execution,
+            long rowLimit,
+            boolean isPaged,
+            ResultMemory.Reservation reservation) {
         this.select = select;
         this.execution = execution;
         this.startNanos = execution.clock().getMonotonicNanos();
         this.rowLimit = rowLimit;
         this.isPaged = isPaged;
-        this.reservation = execution.resultMemory().createReservation();
+        this.reservation = reservation;
     }
 
     static void checkResultSize(long byteCount) {
@@ -106,7 +115,7 @@ final class PageBuilder implements RowOutput {
         byteCount += addedByteCount;
         reservation.addBytes(addedByteCount);
         checkResultSize(byteCount);
-        if (!isPaged && reservation.isExhausted()) {
+        if (!isPaged && reservation.exceedsUnpagedLimit()) {
             throw new QueryException(
                     QueryException.Kind.OVERLOADED,
                     "the node has no memory left for a large result that cannot be paged");

@@ -13,7 +13,7 @@ final class ScanMemory {
     private long groupBytes;
 
     ScanMemory(ResultMemory memory) {
-        this.reservation = memory.createReservation();
+        this.reservation = memory.createScanReservation();
     }
 
     /** Counts {@code ranges}, and with several buckets the copy that each bucket's read gets. */

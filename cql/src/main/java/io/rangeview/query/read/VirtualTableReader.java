@@ -37,7 +37,12 @@ record VirtualTableReader(CompiledSelect select, VirtualTable table) {
         byte[] state = options.pagingState();
         int offset = state == null ? 0 : getOffset(PagingState.decodeState(state, select.table), rows);
         boolean isPaged = options.pageSize() > 0;
-        PageBuilder page = new PageBuilder(select, execution, isPaged ? options.pageSize() : RowLimit.NONE, isPaged);
+        PageBuilder page = new PageBuilder(
+                select,
+                execution,
+                isPaged ? options.pageSize() : RowLimit.NONE,
+                isPaged,
+                execution.resultMemory().createReservation());
         try {
             while (offset < rows.size() && !page.isFull()) {
                 page.addRow(rows.get(offset++));
