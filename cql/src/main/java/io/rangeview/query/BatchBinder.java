@@ -21,8 +21,13 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, authorizes, plans and binds the statements of a {@code BATCH} message. Thread-safe. */
-record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer, ValueGenerator generator) {
+/** Finds, authorizes, plans and binds the statements of one {@code BATCH} message. */
+record BatchBinder(
+        StatementCache cache,
+        Planner planner,
+        Authorizer authorizer,
+        ValueGenerator generator,
+        PlanMemory.Reservation reservation) {
     List<BatchPlan.BoundWrite> bindWrites(
             BatchRequest batch, ClientState client, ClusterMetadata metadata, FunctionBudget budget) {
         BatchPlan.checkStatementCount(batch.entries().size());
@@ -72,6 +77,8 @@ record BatchBinder(StatementCache cache, Planner planner, Authorizer authorizer,
             throw createInvalid("a batch can hold only INSERT, UPDATE and DELETE");
         }
         authorizer.checkAccess(write, client);
+        reservation.addBytes(PlanSizes.estimatePlanBytes(statement, metadata.schema())
+                + PlanSizes.estimateOperationBytes(write, metadata.schema()));
         return (WritePlan) cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
     }
 }

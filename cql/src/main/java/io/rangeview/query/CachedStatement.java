@@ -32,6 +32,11 @@ final class CachedStatement {
         return parsedStatement;
     }
 
+    boolean hasPlan(Schema schema) {
+        VersionedPlan versionedPlan = latestPlan;
+        return versionedPlan != null && versionedPlan.schemaVersion() == schema.version();
+    }
+
     /** Refuses a {@code preparedId} whose client would encode values or decode rows wrongly under {@code schema}. */
     Plan getPlan(Schema schema, Planner planner, byte @Nullable [] preparedId) {
         VersionedPlan versionedPlan = getVersionedPlan(schema, planner);

@@ -12,6 +12,7 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.log.AuditLog;
+import io.rangeview.query.parse.BatchStatement;
 import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
@@ -58,6 +59,11 @@ public final class QueryProcessor {
 
     private final Database database;
     private final ResultMemory resultMemory;
+    private final PlanMemory writePlanMemory;
+
+    /** Separate, so that no read is refused because of writes. */
+    private final PlanMemory readPlanMemory;
+
     private final Clock clock;
     private final Executor functionExecutor;
     private final ValueGenerator generator;
@@ -90,6 +96,8 @@ public final class QueryProcessor {
         this.clock = clock;
         this.functionExecutor = functionExecutor;
         this.resultMemory = new ResultMemory(maxResultMemoryBytes);
+        this.writePlanMemory = new PlanMemory(maxResultMemoryBytes / 2 * 3);
+        this.readPlanMemory = new PlanMemory(maxResultMemoryBytes);
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
         this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
         this.authorizer = new Authorizer(database, isLoginRequired, planner.getVirtualKeyspaces());
@@ -168,8 +176,13 @@ public final class QueryProcessor {
         authorizer.checkAccess(parsedStatement.statement(), client);
         UUID textHash = PreparedIds.hashText(text, parsedStatement.impliedKeyspace());
         CachedStatement statement = new CachedStatement(parsedStatement, textHash);
-        PreparedStatement description =
-                statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
+        PlanMemory.Reservation planReservation = reservePlanMemory(statement, metadata);
+        PreparedStatement description;
+        try {
+            description = statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
+        } finally {
+            planReservation.releaseBytes();
+        }
         cache.addPrepared(textHash, statement);
         cache.discardOutdatedPlans(metadata.schema());
         cache.addPreparation(client.writerId(), statement.findFieldsId(metadata.schema(), planner));
@@ -203,8 +216,8 @@ public final class QueryProcessor {
             @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client);
-        Plan plan = cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
-        return runWithBudget(budget -> {
+        return runWithBudget(reservePlanMemory(statement, metadata), budget -> {
+            Plan plan = cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
             Scope scope = Scope.bindValues(plan.getVariables(), options, generator, budget);
             return plan.executeStatement(createExecution(metadata, scope, options, client, attempt));
         });
@@ -213,10 +226,23 @@ public final class QueryProcessor {
     private CompletableFuture<QueryResult> executeBatchOnce(
             BatchRequest batch, QueryOptions options, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
-        return runWithBudget(budget -> BatchPlan.executeBatch(
-                batch.isLogged(),
-                new BatchBinder(cache, planner, authorizer, generator).bindWrites(batch, client, metadata, budget),
-                createExecution(metadata, new Scope(generator, budget), options, client, null)));
+        PlanMemory.Reservation planReservation = writePlanMemory.createReservation();
+        return runWithBudget(
+                planReservation,
+                budget -> BatchPlan.executeBatch(
+                        batch.isLogged(),
+                        new BatchBinder(cache, planner, authorizer, generator, planReservation)
+                                .bindWrites(batch, client, metadata, budget),
+                        createExecution(metadata, new Scope(generator, budget), options, client, null)));
+    }
+
+    private PlanMemory.Reservation reservePlanMemory(CachedStatement statement, ClusterMetadata metadata) {
+        Statement syntax = statement.getParsedStatement().statement();
+        PlanMemory.Reservation reservation = (isRead(syntax) ? readPlanMemory : writePlanMemory).createReservation();
+        long operationBytes =
+                syntax instanceof BatchStatement ? PlanSizes.estimateOperationBytes(syntax, metadata.schema()) : 0;
+        reservation.addBytes(PlanSizes.estimatePlanBytes(statement, metadata.schema()) + operationBytes);
+        return reservation;
     }
 
     private Execution createExecution(
@@ -237,9 +263,9 @@ public final class QueryProcessor {
                 attempt);
     }
 
-    /** The values that functions build count as a result until the request ends. */
+    /** The values that functions build count as a result until the request ends, which also releases {@code planReservation}. */
     private CompletableFuture<QueryResult> runWithBudget(
-            Function<FunctionBudget, CompletableFuture<QueryResult>> action) {
+            PlanMemory.Reservation planReservation, Function<FunctionBudget, CompletableFuture<QueryResult>> action) {
         ResultMemory.Reservation reservation = resultMemory.createReservation();
         FunctionBudget budget = new FunctionBudget(clock, byteCount -> {
             reservation.addBytes(byteCount);
@@ -249,7 +275,10 @@ public final class QueryProcessor {
                         "the node has no memory left for the large values that functions and literals build");
             }
         });
-        return captureFailure(() -> action.apply(budget)).whenComplete((_, _) -> reservation.releaseBytes());
+        return captureFailure(() -> action.apply(budget)).whenComplete((_, _) -> {
+            reservation.releaseBytes();
+            planReservation.releaseBytes();
+        });
     }
 
     private <T> CompletableFuture<T> runWithRefresh(

@@ -1,0 +1,75 @@
+package io.rangeview.query;
+
+import io.rangeview.query.parse.BatchStatement;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.WriteStatement;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+
+/** Estimates, before a statement is planned, what it adds to the {@link PlanMemory}. */
+final class PlanSizes {
+    private static final long BYTES_PER_TOKEN = 64;
+    private static final long BYTES_PER_PLAN_COLUMN = 64;
+    private static final long BYTES_PER_OPERATION = 256;
+    private static final long BYTES_PER_ASSIGNMENT = 32;
+
+    private PlanSizes() {}
+
+    /** Returns 0 if the statement accesses no rows, or has a plan for {@code schema}, which a cache holds and all requests share. */
+    static long estimatePlanBytes(CachedStatement statement, Schema schema) {
+        Statement syntax = statement.getParsedStatement().statement();
+        boolean accessesRows = syntax instanceof Statement.Select
+                || syntax instanceof WriteStatement
+                || syntax instanceof BatchStatement;
+        if (statement.hasPlan(schema) || !accessesRows) {
+            return 0;
+        }
+        return BYTES_PER_TOKEN * statement.getParsedStatement().tokenCount()
+                + BYTES_PER_PLAN_COLUMN * countPlanColumns(syntax, schema);
+    }
+
+    /** Returns the size of the row operations that a batch holds until it ends. {@code syntax} is the batch, or a part of it. */
+    static long estimateOperationBytes(Statement syntax, Schema schema) {
+        return switch (syntax) {
+            case BatchStatement batch ->
+                batch.statements().stream()
+                        .mapToLong(write -> estimateOperationBytes(write, schema))
+                        .sum();
+            case WriteStatement write -> BYTES_PER_OPERATION + BYTES_PER_ASSIGNMENT * countAssignments(write, schema);
+            default -> 0;
+        };
+    }
+
+    private static long countPlanColumns(Statement syntax, Schema schema) {
+        return switch (syntax) {
+            // The conditions of a batch share one list of result columns.
+            case BatchStatement batch ->
+                batch.statements().stream()
+                        .filter(WriteStatement.InsertJson.class::isInstance)
+                        .mapToLong(write -> countTableColumns(write, schema))
+                        .sum();
+            case WriteStatement write
+            when write instanceof WriteStatement.InsertJson
+                    || write.condition() instanceof WriteStatement.Condition.Existence ->
+                countTableColumns(write, schema);
+            default -> 0;
+        };
+    }
+
+    private static int countAssignments(WriteStatement write, Schema schema) {
+        return switch (write) {
+            case WriteStatement.Insert insert -> insert.values().size();
+            case WriteStatement.InsertJson _ -> countTableColumns(write, schema);
+            case WriteStatement.Update update -> update.assignments().size();
+            case WriteStatement.Delete delete -> delete.targets().size();
+        };
+    }
+
+    /** Returns 0 for an unknown table, which the planner refuses. */
+    private static int countTableColumns(WriteStatement write, Schema schema) {
+        Table table = schema.findTable(write.table().keyspace(), write.table().name());
+        return table == null
+                ? 0
+                : table.staticColumns().size() + table.regularColumns().size();
+    }
+}

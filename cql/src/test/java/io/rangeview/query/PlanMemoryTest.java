@@ -1,0 +1,103 @@
+package io.rangeview.query;
+
+import static io.rangeview.query.QueryFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.query.api.BatchRequest;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The syntax trees, plans and row operations that unfinished requests hold. */
+final class PlanMemoryTest {
+    private static final int REQUEST_COUNT = 50;
+    private static final String JSON_INSERT = "INSERT INTO wide JSON '{\"id\": 1}';";
+
+    private final QueryFixture fixture = new QueryFixture("CREATE TABLE wide (id int PRIMARY KEY"
+            + IntStream.range(0, 500).mapToObj(", c%d int"::formatted).collect(Collectors.joining()) + ")");
+    private final QueryProcessor processor =
+            new QueryProcessor(fixture.database, List.of(), true, fixture, 2 << 20, Runnable::run);
+
+    @Test
+    void refusesExcessTextBatches() {
+        assertOnlyExcessRequestsAreRefused(() -> startQuery(formatBatch(JSON_INSERT.repeat(10))));
+    }
+
+    @Test
+    void refusesExcessBatchesOfAPreparedStatement() {
+        var entry = new BatchRequest.PreparedEntry(prepareStatement(JSON_INSERT), List.of());
+        BatchRequest batch = new BatchRequest(false, Collections.nCopies(20, entry));
+
+        assertOnlyExcessRequestsAreRefused(() -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
+    }
+
+    @Test
+    void refusesExcessReadsWithManyLiteralsUnlessTheyShareAPlan() {
+        String query = "SELECT id FROM wide WHERE id IN (1" + ", 1".repeat(3000) + ")";
+        assertOnlyExcessRequestsAreRefused(() -> startQuery(query));
+
+        byte[] id = prepareStatement(query);
+        assertThat(runConcurrently(() -> processor.executePrepared(id, QueryOptions.DEFAULT, fixture.client)))
+                .noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void runsABatchAboveTheLimitBesideSmallerRequests() {
+        List<CompletableFuture<QueryResult>> requests = Stream.of(
+                        JSON_INSERT, formatBatch(JSON_INSERT.repeat(200)), JSON_INSERT)
+                .map(this::startQuery)
+                .toList();
+
+        assertThat(requests).allMatch(request -> fixture.waitForResult(request) instanceof QueryResult.Empty);
+    }
+
+    @Test
+    void releasesTheMemoryOfInvalidStatements() {
+        String batch = formatBatch(JSON_INSERT.repeat(10) + "DELETE absent FROM wide WHERE id = 1;");
+
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            assertRefused(() -> fixture.waitForResult(startQuery(batch)), QueryException.Kind.INVALID, "absent");
+            assertRefused(() -> prepareStatement(batch), QueryException.Kind.INVALID, "absent");
+        }
+    }
+
+    private void assertOnlyExcessRequestsAreRefused(Supplier<CompletableFuture<QueryResult>> requestFactory) {
+        // Later rounds show that both answered and refused requests have released their memory.
+        for (int round = 0; round < 3; round++) {
+            assertThat(runConcurrently(requestFactory))
+                    .filteredOn(CompletableFuture::isCompletedExceptionally)
+                    .hasSizeBetween(REQUEST_COUNT / 2, REQUEST_COUNT - 3)
+                    .allSatisfy(request -> assertRefused(
+                            () -> fixture.waitForResult(request), QueryException.Kind.OVERLOADED, "large statements"));
+        }
+    }
+
+    private List<CompletableFuture<QueryResult>> runConcurrently(
+            Supplier<CompletableFuture<QueryResult>> requestFactory) {
+        List<CompletableFuture<QueryResult>> requests =
+                Stream.generate(requestFactory).limit(REQUEST_COUNT).toList();
+        fixture.database.runPendingTasks();
+        return requests;
+    }
+
+    private CompletableFuture<QueryResult> startQuery(String text) {
+        return processor.executeQuery(text, QueryOptions.DEFAULT, fixture.client);
+    }
+
+    private byte[] prepareStatement(String text) {
+        return fixture.waitForResult(processor.prepareStatement(text, fixture.client))
+                .id();
+    }
+
+    private static String formatBatch(String statements) {
+        return "BEGIN UNLOGGED BATCH " + statements + " APPLY BATCH";
+    }
+}
