@@ -1,10 +1,13 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
@@ -15,6 +18,7 @@ import io.rangeview.table.row.DriftException;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewSnapshot;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Answers the reads of one shard's base replicas. If a page needs further reads of a partition, it retains the snapshot
  * among those of the {@link ViewReader}, whose limits cover both. See journal/partition-isolation.md.
  */
-record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewReader) {
+record BaseReader(
+        EventLoop loop, ReadThrottle readThrottle, ViewReader viewReader, Supplier<ClusterMetadata> metadata) {
     private record ReadOutcome(ReadResult result, @Nullable ViewSnapshot snapshot) {}
 
     /** What all reads of one snapshot share. Its values expire at the time of the first. */
@@ -49,6 +54,10 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
                 callback.accept(Reply.createUnavailable("no majority of its replicas confirmed the read"));
                 return;
             }
+            if (acceptsWritesToPredecessor(replica.getSchema().getSchema(), request)) {
+                callback.accept(Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
+                return;
+            }
             ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
             read.submit(() -> CheckedRead.run(() -> readNewSnapshot(replica, request, read)), outcome -> {
                 if (outcome.driftCause() != null) {
@@ -58,6 +67,23 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
                         isComplete -> callback.accept(finishRead(replica, request, outcome.value(), isComplete)));
             });
         });
+    }
+
+    /**
+     * Returns whether the range may still have a truncated or dropped predecessor of the table or a column of {@code request}. A
+     * write to that could follow the empty answer, and be lost.
+     */
+    private boolean acceptsWritesToPredecessor(Schema rangeSchema, ReadRequest request) {
+        if (rangeSchema.version() >= request.schemaVersion()) {
+            return false;
+        }
+        if (request.tableId() >= rangeSchema.nextTableId()) {
+            Table newTable = metadata.get().schema().findTable(request.tableId());
+            return newTable == null || rangeSchema.findTable(newTable.keyspace(), newTable.name()) != null;
+        }
+        Table table = rangeSchema.findTable(request.tableId());
+        return table != null
+                && request.selectors().stream().anyMatch(selector -> table.findColumn(selector.columnId()) == null);
     }
 
     /** Reads from the retained snapshot that {@code request} names. */
@@ -89,7 +115,7 @@ record BaseReader(EventLoop loop, ReadThrottle readThrottle, ViewReader viewRead
             SnapshotState state = new SnapshotState(
                     replica,
                     replica.getPendingDeletes().loadMask(snapshot, deleteVersion, request.keys()),
-                    request.nowSeconds());
+                    replica.computeReadSeconds(snapshot, request.nowSeconds()));
             ReadResult result = state.readRows(snapshot, false, request, read);
             if (request.requiresRetention(result) && !RowReader.endsBetweenPartitions(request, result)) {
                 retainedSnapshot = new ViewSnapshot(

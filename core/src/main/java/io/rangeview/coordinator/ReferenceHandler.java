@@ -70,7 +70,7 @@ record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replacedValues
                 return Reply.createUnavailable("its replica lacks schema version " + viewRead.schemaVersion());
             }
             try {
-                ReadResult row = read.countResult(readValuesOrCurrentRow(snapshot, view, request));
+                ReadResult row = read.countResult(readValuesOrCurrentRow(replica, snapshot, view, request));
                 return new Reply.Success(
                         row.rows().length <= viewRead.maxResultBytes()
                                 ? row
@@ -88,12 +88,15 @@ record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replacedValues
 
     /** The replica that answered the {@link RangeRequest.CellRead} may have lagged, or not have held the row's range. */
     private static ReadResult readValuesOrCurrentRow(
-            StoreReader snapshot, ViewFunction view, RangeRequest.CurrentRowRead request) {
+            BaseReplica replica, StoreReader snapshot, ViewFunction view, RangeRequest.CurrentRowRead request) {
         List<byte @Nullable []> values = new ArrayList<>();
         for (ReferencedCell cell : request.cells()) {
             byte[] value = cell.findValue(snapshot);
             if (value == null) {
-                return ReferencingRow.readCurrentRow(snapshot, view, request.baseKey(), request.viewRead());
+                ReadRequest viewRead = request.viewRead();
+                long nowSeconds = replica.computeReadSeconds(snapshot, viewRead.nowSeconds());
+                return ReferencingRow.readCurrentRow(
+                        snapshot, view, request.baseKey(), viewRead.withNowSeconds(nowSeconds));
             }
             values.add(value);
         }

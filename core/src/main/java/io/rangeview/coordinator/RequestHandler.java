@@ -40,7 +40,8 @@ final class RequestHandler {
             ReadThrottle readThrottle,
             ReplacedValues replacedValues) {
         this.environment = environment;
-        this.baseReader = new BaseReader(environment.runtime().loop(), readThrottle, viewReader);
+        this.baseReader =
+                new BaseReader(environment.runtime().loop(), readThrottle, viewReader, environment.metadata());
         this.replicas = replicas;
         this.viewReader = viewReader;
         this.referenceHandler = new ReferenceHandler(readThrottle, replacedValues);

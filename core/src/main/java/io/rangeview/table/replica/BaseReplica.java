@@ -4,8 +4,10 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
@@ -25,6 +27,7 @@ import io.rangeview.table.row.DriftException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,6 +63,7 @@ public final class BaseReplica {
     private final IndexWaiters appliedWaiters = new IndexWaiters();
     private final long[] chainHistory = new long[CHAIN_HISTORY_LENGTH];
     private final long openingIndex;
+    private final AppliedSeconds appliedSeconds;
     private AppliedPosition position;
     private RangeSchema schema;
     private ChangeLogExtent changeLogExtent;
@@ -97,6 +101,7 @@ public final class BaseReplica {
         this.pendingDeletes = new PendingDeleteTracker(state);
         this.position = state.getPosition();
         this.openingIndex = position.index();
+        this.appliedSeconds = new AppliedSeconds(openingIndex, state.getLeaderTimeMicros());
         this.changeLogReads = new ChangeLogReadLimiter(environment.largeEntryPermits(), openingIndex);
         this.schema = state.getSchema();
         this.changeLogExtent = new ChangeLogExtent(state.getCheckpointIndex(), state.getChangeLogBytes());
@@ -272,6 +277,25 @@ public final class BaseReplica {
         verifier.awaitVerified(lastCandidateIndex, callback);
     }
 
+    /**
+     * Returns the second at which the values of a new {@code snapshot} expire for a read that began at {@code requestSeconds}. An
+     * entry of a later second may depend on an expiry, so the read must apply that too. Any thread may call this.
+     */
+    public long computeReadSeconds(StoreReader snapshot, long requestSeconds) {
+        long seconds = appliedSeconds.findSnapshotSeconds(index -> containsIndex(snapshot, index), requestSeconds);
+        ClusterClock clock = environment.runtime().clusterClock();
+        // The cluster time may have been corrected since the last entry.
+        return seconds == requestSeconds || !clock.isSynchronized()
+                ? requestSeconds
+                : Math.clamp(TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros()), requestSeconds, seconds);
+    }
+
+    private boolean containsIndex(StoreReader snapshot, long index) {
+        try (StoreIterator iterator = new ChangeLog(snapshot, getKeyspace()).openIterator(index, false)) {
+            return iterator.next();
+        }
+    }
+
     /** The first step of {@link #confirmFreshness}, for a caller that may wait longer. A failure gives a negative index. */
     public void requestReadIndex(LongConsumer callback) {
         getRaftGroup().requestReadIndex(callback);
@@ -407,6 +431,7 @@ public final class BaseReplica {
                     .postponeSweep(skippedIndex)
                     .applyEntries(entries, writes, isTimeUp);
             pendingDeletes.prepareStoreWrite();
+            appliedSeconds.addBatch(batch.position().index(), state.getLeaderTimeMicros());
             MissedUpdates.findLastCandidate(batch.record()).ifPresent(index -> lastCandidateIndex = index);
             return batch;
         } catch (DriftException | DecodingException failure) {

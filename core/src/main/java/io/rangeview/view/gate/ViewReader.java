@@ -70,23 +70,59 @@ public final class ViewReader {
     /** A read that starts with a proof of its {@link ReadRequest#nowSeconds}, or at {@code endNanos} without one. */
     private record OptionalWait(GatedRead read, long endNanos) {}
 
-    /** @param expirySeconds the expiry that the replica's oldest proof must follow, or 0 */
+    /**
+     * @param arrivalSeconds the coordinator's {@link ReadRequest#nowSeconds}, which precedes {@code arrival}
+     * @param expirySeconds the expiry that the replica's oldest proof must follow, or 0
+     */
     private record GatedRead(
             ReadRequest request,
             int viewRange,
             long maxProofAgeNanos,
             ProbeStamp arrival,
+            long arrivalSeconds,
             long deadlineNanos,
             Consumer<Reply> callback,
             long expirySeconds) {
+        GatedRead(
+                ReadRequest request,
+                int viewRange,
+                long maxProofAgeNanos,
+                Clock clock,
+                long deadlineNanos,
+                Consumer<Reply> callback) {
+            this(
+                    request,
+                    viewRange,
+                    maxProofAgeNanos,
+                    ProbeStamp.readClock(clock),
+                    request.nowSeconds(),
+                    deadlineNanos,
+                    callback,
+                    0);
+        }
+
         GatedRead withExpirySeconds(long newExpirySeconds) {
-            return new GatedRead(
-                    request, viewRange, maxProofAgeNanos, arrival, deadlineNanos, callback, newExpirySeconds);
+            return copyRead(request, callback, newExpirySeconds);
         }
 
         GatedRead withCallback(Consumer<Reply> newCallback) {
+            return copyRead(request, newCallback, expirySeconds);
+        }
+
+        GatedRead withNowSeconds(long nowSeconds) {
+            return copyRead(request.withNowSeconds(nowSeconds), callback, expirySeconds);
+        }
+
+        private GatedRead copyRead(ReadRequest newRequest, Consumer<Reply> newCallback, long newExpirySeconds) {
             return new GatedRead(
-                    request, viewRange, maxProofAgeNanos, arrival, deadlineNanos, newCallback, expirySeconds);
+                    newRequest,
+                    viewRange,
+                    maxProofAgeNanos,
+                    arrival,
+                    arrivalSeconds,
+                    deadlineNanos,
+                    newCallback,
+                    newExpirySeconds);
         }
     }
 
@@ -94,10 +130,12 @@ public final class ViewReader {
      * A worker's reply, and the open snapshot if that must be retained.
      *
      * @param unprovenExpirySeconds unless 0, the read waits for a proof after that time instead of replying
+     * @param unprovenSnapshotSeconds unless 0, the snapshot's values expire at this second, which began after the read's was proven
      */
-    private record ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot, long unprovenExpirySeconds) {
+    private record ReadOutcome(
+            Reply reply, @Nullable ViewSnapshot snapshot, long unprovenExpirySeconds, long unprovenSnapshotSeconds) {
         ReadOutcome(Reply reply, @Nullable ViewSnapshot snapshot) {
-            this(reply, snapshot, 0);
+            this(reply, snapshot, 0, 0);
         }
     }
 
@@ -158,8 +196,7 @@ public final class ViewReader {
             return;
         }
         long requiredAgeNanos = isRecentProofRequired ? Math.min(maxAgeNanos, PREFERRED_PROOF_AGE_NANOS) : maxAgeNanos;
-        GatedRead read = new GatedRead(
-                request, viewRange, requiredAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback, 0);
+        GatedRead read = new GatedRead(request, viewRange, requiredAgeNanos, clock, deadlineNanos, callback);
         if (!request.snapshotIds().isEmpty()) {
             ViewSnapshot snapshot = renewSnapshot(request.snapshotIds().getFirst());
             if (request.retention().endsPage()) {
@@ -264,8 +301,7 @@ public final class ViewReader {
             long deadlineNanos,
             Consumer<Reply> callback) {
         ReadRequest request = boundary.request();
-        GatedRead read = new GatedRead(
-                request, boundary.viewRange(), maxAgeNanos, ProbeStamp.readClock(clock), deadlineNanos, callback, 0);
+        GatedRead read = new GatedRead(request, boundary.viewRange(), maxAgeNanos, clock, deadlineNanos, callback);
         GateStatus status = getStatus(read);
         boolean needsProofs = boundary.mayLagPreviousSnapshot(status);
         if (boundary.mayHaveBeenCrossed() || (needsProofs && !isFresh(read, status, WARNING_PROOF_AGE_NANOS))) {
@@ -403,13 +439,18 @@ public final class ViewReader {
                         RequestException.Kind.UNPROVEN_EXPIRY,
                         "A value may have been renewed since the view snapshot of this page; retry the read");
                 boolean canWait = read.request().snapshotIds().isEmpty();
-                return new ReadOutcome(new Reply.Failure(refusal), null, canWait ? expiry.getExpirySeconds() : 0);
+                return new ReadOutcome(new Reply.Failure(refusal), null, canWait ? expiry.getExpirySeconds() : 0, 0);
             }
         };
         throttledRead.submit(() -> CheckedRead.run(task), result -> {
             ReadOutcome outcome = result.value();
             if (outcome != null && outcome.unprovenExpirySeconds() != 0) {
                 repeatOnceProven(read.withExpirySeconds(outcome.unprovenExpirySeconds()));
+            } else if (outcome != null
+                    && outcome.unprovenSnapshotSeconds() != 0
+                    && read.request().nowSeconds() == read.arrivalSeconds()
+                    && canProveCurrentSecond(read, getStatus(read))) {
+                repeatIfRetained(read.withNowSeconds(outcome.unprovenSnapshotSeconds()), finishRead(read, result));
             } else {
                 read.callback().accept(finishRead(read, result));
             }
@@ -474,12 +515,13 @@ public final class ViewReader {
             if (!mayPass(read, status)) {
                 return new ReadOutcome(createRefusal(read, status), null);
             }
-            ReadRequest request = read.request().withProvenSeconds(computeProvenSeconds(read, status));
-            ViewGenerations generations = gate.getGenerations(request.tableId());
+            long provenSeconds = computeProvenSeconds(read, status);
+            ViewGenerations generations = gate.getGenerations(read.request().tableId());
             StoreSnapshot snapshot = shouldUseCache(read) ? store.openCachingSnapshot() : store.openSnapshot();
             ViewSnapshot retainedSnapshot = null;
             try {
                 if (gate.getCloseCount() == closeCount) {
+                    ReadRequest request = advanceToCurrentSecond(read.request()).withProvenSeconds(provenSeconds);
                     List<String> warnings = isProvenAfterArrival ? List.of() : createWarnings(read, status);
                     ReadResult result = throttledRead.readRows(generations.maskHiddenRows(snapshot), request, warnings);
                     if (request.requiresRetention(result)) {
@@ -490,7 +532,10 @@ public final class ViewReader {
                                 status.oldestProof(),
                                 closeCount);
                     }
-                    return new ReadOutcome(new Reply.Success(result), retainedSnapshot);
+                    boolean isProofOutdated =
+                            read.arrivalSeconds() <= provenSeconds && provenSeconds < request.nowSeconds();
+                    return new ReadOutcome(
+                            new Reply.Success(result), retainedSnapshot, 0, isProofOutdated ? request.nowSeconds() : 0);
                 }
             } finally {
                 if (retainedSnapshot == null) {
@@ -498,6 +543,14 @@ public final class ViewReader {
                 }
             }
         }
+    }
+
+    /** A snapshot that was just opened may have a write that depends on an expiry after the start of {@code request}. */
+    private ReadRequest advanceToCurrentSecond(ReadRequest request) {
+        long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(clusterClock.getTimeMicros());
+        return nowSeconds > request.nowSeconds() && clusterClock.isSynchronized()
+                ? request.withNowSeconds(nowSeconds)
+                : request;
     }
 
     /** The values of a snapshot expire at the time of its first read. It gets no later proof to wait for. */
@@ -532,22 +585,19 @@ public final class ViewReader {
     }
 
     private boolean mayPass(GatedRead read, GateStatus status) {
-        return isProvenAfterArrival(read, status)
-                || (!read.request().isSerial()
-                        && isFresh(read, status, read.maxProofAgeNanos())
-                        && (read.expirySeconds() == 0 || read.expirySeconds() <= computeProvenSeconds(read, status)));
+        return (isProvenAfterArrival(read, status)
+                        || (!read.request().isSerial() && isFresh(read, status, read.maxProofAgeNanos())))
+                && (read.expirySeconds() == 0 || read.expirySeconds() <= computeProvenSeconds(read, status));
     }
 
     /** Returns a cluster time before which every acknowledged write is in a replica with the ready {@code status}. */
     private long computeProvenSeconds(GatedRead read, GateStatus status) {
-        if (isProvenAfterArrival(read, status)) {
-            return Long.MAX_VALUE;
-        }
         long nowMicros = clusterClock.isSynchronized()
                 ? clusterClock.getTimeMicros()
                 : TimeUnit.SECONDS.toMicros(read.request().nowSeconds());
-        return TimeUnit.MICROSECONDS.toSeconds(
+        long proofSeconds = TimeUnit.MICROSECONDS.toSeconds(
                 nowMicros - TimeUnit.NANOSECONDS.toMicros(ProofAge.computeNanos(runtime, status.oldestProof())));
+        return isProvenAfterArrival(read, status) ? Math.max(proofSeconds, read.arrivalSeconds()) : proofSeconds;
     }
 
     private static boolean isProvenAfterArrival(GatedRead read, GateStatus status) {

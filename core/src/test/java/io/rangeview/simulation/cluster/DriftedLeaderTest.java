@@ -32,7 +32,7 @@ final class DriftedLeaderTest {
         PartitionWrite reassignment =
                 assignDriver(3).withConditions(new Conditions(List.of(isFirstDriver), List.of(Shipments.DRIVER)));
 
-        ConditionResult result = cluster.callNode(findLeaderIndex(), node -> {
+        ConditionResult result = cluster.callNode(cluster.findLeaderIndex(), node -> {
             node.getFaultInjector().skipWrites(1);
             CompletableFuture<Void> skippedWrite = node.getDatabase().write(assignDriver(2));
             return node.getDatabase().writeIf(reassignment).thenCombine(skippedWrite, (outcome, _) -> outcome);
@@ -47,7 +47,7 @@ final class DriftedLeaderTest {
         cluster.allowDrift();
         List<CompletableFuture<Integer>> rowCounts = new ArrayList<>();
 
-        cluster.callNode(findLeaderIndex(), node -> {
+        cluster.callNode(cluster.findLeaderIndex(), node -> {
             for (int index = 0; index < 2000; index++) {
                 rowCounts.add(node.getDatabase()
                         .read(cluster.createScan(0, Shipments.TABLE))
@@ -73,14 +73,6 @@ final class DriftedLeaderTest {
                         stop -> new RowOperation.Upsert(List.of(Values.encodeInt(stop)), true, List.of()))
                 .toList();
         return new PartitionWrite(Shipments.TABLE.id(), 1, KEY, inserts, WriteTimestamp.NONE, true);
-    }
-
-    private int findLeaderIndex() {
-        long leaderId = cluster.getMachine(0).getStatus().replicas().getFirst().leaderId();
-        return IntStream.range(0, 3)
-                .filter(index -> cluster.getMachine(index).getDisk().getNodeId() == leaderId)
-                .findFirst()
-                .orElseThrow();
     }
 
     private static PartitionWrite assignDriver(int driver) {

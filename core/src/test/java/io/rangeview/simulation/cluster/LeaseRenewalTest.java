@@ -7,6 +7,7 @@ import io.rangeview.request.ConditionResult;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +87,36 @@ final class LeaseRenewalTest {
         assertThat(rowCount).isOne();
     }
 
+    @ParameterizedTest(name = "readsView = {0}")
+    @ValueSource(booleans = {false, true})
+    void delayedReadShowsNoExpiredRowBesideItsSuccessor(boolean readsView) {
+        int leaderIndex = cluster.findLeaderIndex();
+        int readerIndex = (leaderIndex + 1) % 3;
+        advanceToMillisOfSecond(100);
+        // The expiry steps must not have removed all rows when the read opens its snapshot.
+        cluster.write(
+                Shipments.TABLE,
+                KEY,
+                IntStream.rangeClosed(1, 3000)
+                        .mapToObj(stop -> createLease(stop, 1))
+                        .toList());
+        advanceToMillisOfSecond(997);
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(cluster.getMachine(readerIndex).getAddress(), TimeUnit.MILLISECONDS.toNanos(20), 0);
+        CompletableFuture<ReadResult> read = cluster.startScan(readerIndex, readsView ? VIEW : Shipments.TABLE);
+        cluster.runFor(Duration.ofMillis(4));
+        PartitionWrite takeover = new PartitionWrite(
+                        Shipments.TABLE.id(), 1, KEY, List.of(createLease(0, 600)), WriteTimestamp.NONE, true)
+                .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, false)), List.of()));
+
+        ConditionResult result =
+                cluster.callNode(leaderIndex, node -> node.getDatabase().writeIf(takeover));
+
+        assertThat(result.isApplied()).isTrue();
+        assertThat(cluster.callNode(readerIndex, _ -> read).rowCount()).isOne();
+    }
+
     private static List<RowOperation> createListEdit(ElementUpdate update, int ttlSeconds) {
         return List.of(new RowOperation.Upsert(List.of(), false, List.of(), List.of(update), ttlSeconds));
     }
@@ -102,7 +134,12 @@ final class LeaseRenewalTest {
     }
 
     private static List<RowOperation> createAssignment(int ttlSeconds) {
+        return List.of(createLease(1, ttlSeconds));
+    }
+
+    private static RowOperation createLease(int stop, int ttlSeconds) {
         var assignment = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(7));
-        return List.of(new RowOperation.Upsert(KEY, false, List.of(assignment), List.of(), ttlSeconds));
+        return new RowOperation.Upsert(
+                List.of(Values.encodeInt(stop)), false, List.of(assignment), List.of(), ttlSeconds);
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.node.NodeOptions;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Keyspace;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * A simulated cluster with one range, for tests that script their own tables, rows and faults. Each method runs the
@@ -87,6 +89,21 @@ final class ScriptedCluster {
     int countRows(int machineIndex, Table table) {
         ReadRequest request = createScan(machineIndex, table);
         return callNode(machineIndex, node -> node.getDatabase().read(request)).rowCount();
+    }
+
+    int findLeaderIndex() {
+        long leaderId = getMachine(0).getStatus().replicas().getFirst().leaderId();
+        return IntStream.range(0, cluster.getMachines().size())
+                .filter(index -> getMachine(index).getDisk().getNodeId() == leaderId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    CompletableFuture<ReadResult> startScan(int machineIndex, Table table) {
+        ReadRequest request = createScan(machineIndex, table);
+        return callNode(
+                machineIndex,
+                node -> CompletableFuture.completedFuture(node.getDatabase().read(request)));
     }
 
     ReadRequest createScan(int machineIndex, Table table) {

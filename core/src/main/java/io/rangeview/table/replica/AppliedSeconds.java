@@ -1,0 +1,44 @@
+package io.rangeview.table.replica;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/** The indexes at which the leader's time in a replica's latest batches reached another second. Any thread may read them. */
+final class AppliedSeconds {
+    private static final int MAX_BOUNDARY_COUNT = 16;
+
+    /** The newest is first. */
+    private volatile List<Boundary> boundaries;
+
+    private record Boundary(long index, long seconds) {}
+
+    AppliedSeconds(long index, long leaderTimeMicros) {
+        boundaries = List.of(new Boundary(index, TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros)));
+    }
+
+    /** Call this before the store has the batch. */
+    void addBatch(long lastIndex, long leaderTimeMicros) {
+        long seconds = TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
+        List<Boundary> oldBoundaries = boundaries;
+        if (seconds != oldBoundaries.getFirst().seconds()) {
+            boundaries = Stream.concat(Stream.of(new Boundary(lastIndex, seconds)), oldBoundaries.stream())
+                    .limit(MAX_BOUNDARY_COUNT)
+                    .toList();
+        }
+    }
+
+    /** Returns the second of the last entry of a new store snapshot, or {@code minSeconds} if that is later. */
+    long findSnapshotSeconds(LongPredicate containsIndex, long minSeconds) {
+        for (Boundary boundary : boundaries) {
+            if (boundary.seconds() <= minSeconds) {
+                break;
+            }
+            if (containsIndex.test(boundary.index())) {
+                return boundary.seconds();
+            }
+        }
+        return minSeconds;
+    }
+}
