@@ -44,6 +44,10 @@ final class OvertakeCheck {
     private final BaseTable table;
     private final PartitionWrite write;
     private final WriteKind kind;
+
+    /** Whether the driver is known to give all attempts one timestamp. */
+    private final boolean keepsTimestamp;
+
     private final RecentWrite incoming;
     private final long earliestOvertakeMicros;
 
@@ -61,6 +65,7 @@ final class OvertakeCheck {
         this.table = table;
         this.write = command.write();
         this.kind = command.kind();
+        this.keepsTimestamp = command.id().resendHash() != 0;
         BatchStep.Stage stage = kind == WriteKind.BATCH_CHECK ? BatchStep.Stage.CHECKED : BatchStep.Stage.APPLIED;
         boolean hasWriter = write.timestamp().source() == WriteTimestamp.Source.DRIVER;
         this.incoming = new RecentWrite(
@@ -151,8 +156,7 @@ final class OvertakeCheck {
         Set<Integer> storedHashes = RowAccessCollector.collectStoredListValues(table, write);
         EvictedListEdits evictedEdits =
                 state.getRecentWrites().getEvictedWrites().getListEdits();
-        if ((overtake.isEstimate()
-                        && evictedEdits.mayDependOnListEditOf(incoming, !storedHashes.isEmpty(), overtake.micros()))
+        if ((overtake.isEstimate() && evictedEdits.mayDependOnListEditOf(incoming, storedHashes, overtake.micros()))
                 || laterWrites.stream()
                         .anyMatch(later -> later.isApplied()
                                 && later.overtakes(incoming)
@@ -183,8 +187,7 @@ final class OvertakeCheck {
                 && other.rows().stream()
                         .anyMatch(row -> incoming.rows().stream().anyMatch(row::mayShareRowWith))
                 && (other.timestampMicros() == incoming.timestampMicros()
-                        || write.timestamp().issueTime().isDelayed()
-                        || isIssuedLater(other));
+                        || (!keepsTimestamp && (write.timestamp().issueTime().isDelayed() || isIssuedLater(other))));
     }
 
     /** Returns the parts that a list removal or index write must wait for, as conditions do, because they cannot be refused after it. */

@@ -54,7 +54,11 @@ public final class RemovedValues implements Encodable {
         return Arrays.hashCode(hashes);
     }
 
-    private boolean isTruncated() {
+    public IntStream streamHashes() {
+        return Arrays.stream(hashes);
+    }
+
+    public boolean isTruncated() {
         return hashes.length > MAX_HASH_COUNT;
     }
 }

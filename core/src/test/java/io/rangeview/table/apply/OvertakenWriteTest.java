@@ -384,6 +384,7 @@ class OvertakenWriteTest {
         "SET d, PREPEND e, INVALID",
         "REMOVE a, SET d, INVALID",
         "PREPEND e, SET d, INVALID",
+        "ADD d, REMOVE a,",
         "ADD d, SET e,",
         "ADD d, PREPEND e,",
         "REMOVE a, REMOVE b,"
@@ -392,6 +393,8 @@ class OvertakenWriteTest {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("a", "b", "c")));
         write(createPipelined(2), parseListEdit(second));
         evictWrites();
+        write(createOfOtherWriter(), deleteRow(-1));
+        write(createOfOtherWriter(), deleteRow(-1));
 
         assertThat(write(createPipelined(1), parseListEdit(first))).isEqualTo(expectedFailure);
     }
@@ -406,6 +409,8 @@ class OvertakenWriteTest {
                     createWrite(
                             WriteTimestamp.ofDriver(NOW_MICROS + 3, OTHER_WRITER + count), parseListEdit("REMOVE e")));
         }
+        range.advanceTime(Duration.ofSeconds(31));
+        evictWrites();
         evictWrites();
 
         assertThat(write(createPipelined(1), parseListEdit("ADD d"))).isEqualTo(hasOwnRemoval ? Kind.INVALID : null);

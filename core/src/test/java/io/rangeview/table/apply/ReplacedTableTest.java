@@ -15,6 +15,8 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ final class ReplacedTableTest {
 
     private final ExtendedRange range = new ExtendedRange();
     private Table table = TestRange.TABLE;
+    private long resendHash;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -70,6 +73,26 @@ final class ReplacedTableTest {
     }
 
     @Test
+    void appliesAnOvertakenEqualWriteOfADriverThatKeepsItsTimestamps() {
+        applyWrite(WriteKind.PLAIN, LATER_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+        resendHash = 77;
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE)).isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the other thread's write]")
+    void appliesAnOvertakenEqualWriteOfAnotherThread() {
+        applyWrite(WriteKind.PLAIN, LATER_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE))
+                .as("failure of the other thread's write")
+                .isNull();
+    }
+
+    @Test
     void appliesAnEqualWriteToATableOfAnotherName() {
         applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE);
         replaceTable("other_stops");
@@ -98,7 +121,9 @@ final class ReplacedTableTest {
         PartitionWrite write = new PartitionWrite(
                         table.id(), TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operation), timestamp, true)
                 .withBatchRank(kind == WriteKind.PLAIN ? null : BatchRank.createInitial(timestamp, table.id(), 0));
-        RequestException failure = range.write(kind, write).failure();
+        WriteId id = new WriteId(2, range.createWriteId().sequence(), 0, resendHash);
+        RequestException failure =
+                range.range.apply(range.encodeWrite(id, kind, write)).getFirst().failure();
         return failure == null ? null : failure.getKind();
     }
 }
