@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,8 +115,13 @@ final class PartitionEditor {
         earlierDeletes = mask;
     }
 
-    /** Deletes the first rows of {@code keys}, as far as this entry's limits allow. */
+    /** Continues the range delete of an earlier entry. */
     void deleteRows(KeyRange keys, WriteOrder order) {
+        deleteRows(keys, order, RowEditor::applyDeleteStep);
+    }
+
+    /** Deletes the first rows of {@code keys}, as far as this entry's limits allow. */
+    private void deleteRows(KeyRange keys, WriteOrder order, BiConsumer<RowEditor, WriteOrder> rowDeleter) {
         List<byte[]> rowKeys = buffer.listKeys(keys, MAX_DELETED_ROWS_PER_ENTRY - deletedRowCount + 1);
         for (byte[] rowKey : rowKeys) {
             if (deletedRowCount == MAX_DELETED_ROWS_PER_ENTRY
@@ -132,7 +138,7 @@ final class PartitionEditor {
         }
         WriteOrder rowOrder = order.isFormat3() && !unfinishedDeletes.isEmpty() ? order.withoutRefusal() : order;
         for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
-            row.applyRangeDelete(rowOrder);
+            rowDeleter.accept(row, rowOrder);
         }
     }
 
@@ -291,8 +297,11 @@ final class PartitionEditor {
             case RowOperation.DeleteRow(List<byte[]> clustering)
             when table.isStaticClustering(clustering) ->
                 applyRangeDelete(KeyRange.ofPrefix(encodeRowKey(List.of())), order);
-            case RowOperation.DeleteRow(List<byte[]> clustering) ->
-                getNamedRow(clustering).applyRowDelete(order);
+            case RowOperation.DeleteRow(List<byte[]> clustering) -> {
+                RowEditor row = getNamedRow(clustering);
+                applyOwnDeletes(row);
+                row.applyRowDelete(order);
+            }
             case RowOperation.DeleteRange(KeyRange keys) ->
                 applyRangeDelete(keys.intersect(RowKeys.getClusteredRowKeys(partitionPrefix)), order);
             case RowOperation.Timestamped(long micros, RowOperation statement) ->
@@ -309,11 +318,7 @@ final class PartitionEditor {
         }
         upsertedRows.add(new UpsertedRow(row, order));
         hasUpsert = true;
-        for (PendingDelete.Remainder remainder : unfinishedDeletes) {
-            if (!order.isFormat3() && conflictsWithDelete(upsertedRows.getLast(), remainder, true)) {
-                row.applyRangeDelete(remainder.order().withRefusals(refusals));
-            }
-        }
+        applyOwnDeletes(row);
         if (!kind.isBatchPart()) {
             row.checkListIndexes(upsert.elementUpdates());
         }
@@ -326,11 +331,20 @@ final class PartitionEditor {
                         : tombstones.listCoveringStamps(row.getKey()));
     }
 
+    /** Applies the write's unfinished deletes to a row that it names, so that no view row mixes both states. */
+    private void applyOwnDeletes(RowEditor row) {
+        for (PendingDelete.Remainder remainder : unfinishedDeletes) {
+            if (!remainder.order().isFormat3() && remainder.keys().contains(row.getKey())) {
+                row.applyRangeDelete(remainder.order().withRefusals(refusals));
+            }
+        }
+    }
+
     private void applyRangeDelete(KeyRange keys, WriteOrder order) {
         if (keys.isEmpty()) {
             return;
         }
-        deleteRows(keys, order);
+        deleteRows(keys, order, RowEditor::applyRangeDelete);
         rangeDeletes.add(new PendingDelete.Remainder(keys, order.withoutRefusal()));
         if (tombstones == null) {
             tombstones = new RangeTombstoneSet(listUnexpiredTombstones());
@@ -387,7 +401,7 @@ final class PartitionEditor {
         return rows.computeIfAbsent(rowKey, _ -> {
             RowEditor row = new RowEditor(buffer, table, rowKey, leaderTimeMicros);
             if (earlierDeletes != null && row.getOldRecord() != null) {
-                earlierDeletes.listOrders(rowKey).forEach(row::applyRangeDelete);
+                earlierDeletes.listOrders(rowKey).forEach(row::applyDeleteStep);
             }
             return row;
         });

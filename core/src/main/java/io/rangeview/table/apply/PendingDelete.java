@@ -35,7 +35,7 @@ record PendingDelete(WriteId id, List<Remainder> remainders) implements Encodabl
             try {
                 partition.getRows().stream()
                         .filter(row -> keys.contains(row.getKey()))
-                        .forEach(row -> row.applyRangeDelete(refusableOrder));
+                        .forEach(row -> row.applyDeleteStep(refusableOrder));
                 return false;
             } catch (RequestException _) {
                 return true;

@@ -81,7 +81,7 @@ final class PendingDeleteMask {
             return RowMutation.createDelete(key, List.of());
         }
         RowEditor editor = new RowEditor(buffer, table, key, NO_EXPIRY_MICROS);
-        orders.forEach(editor::applyRangeDelete);
+        orders.forEach(editor::applyDeleteStep);
         BaseRow newRow = editor.buildRow();
         byte[] newRecord = newRow.encode();
         return Arrays.equals(record, newRecord)

@@ -144,6 +144,20 @@ final class RowEditor implements ValueLoader {
         removeCells(order);
     }
 
+    /**
+     * Applies a range delete of an earlier entry. A row tombstone with a higher timestamp stays, because it may have been written
+     * since, and the range tombstone does not cover the timestamps between the two.
+     */
+    void applyDeleteStep(WriteOrder order) {
+        if (!order.isFormat3()
+                && deletion != null
+                && deletion.micros() > order.createTombstoneStamp().micros()) {
+            removeCells(order);
+        } else {
+            applyRangeDelete(order);
+        }
+    }
+
     /** Returns the merged row, without expired tombstones. No operation may follow. */
     BaseRow buildRow() {
         if (newRow != null) {

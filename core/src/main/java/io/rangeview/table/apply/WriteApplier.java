@@ -123,6 +123,7 @@ final class WriteApplier {
             return new WriteOutcome(pending.id(), null);
         }
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, state.getLeaderTimeMicros());
+        partition.includeEarlierDeletes(PendingDeleteMask.createForEntry(state, buffer, table));
         RequestException failure = pending.applyStep(partition);
         rowDependentIds.add(pending.id());
         return finishStep(pending.id(), partition) == null ? null : new WriteOutcome(pending.id(), failure);
