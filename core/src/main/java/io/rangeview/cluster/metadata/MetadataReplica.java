@@ -49,6 +49,10 @@ final class MetadataReplica implements StateMachine {
     private @Nullable MetadataSnapshot durable;
     private byte[] durableBytes = new byte[0];
     private long requiredIndex;
+
+    /** The log at a start without a state after the founding one. The node has already acted on its later entries. */
+    private StoredGroup replayedLog = StoredGroup.EMPTY;
+
     private boolean isWriting;
     private boolean isCheckingRecovery;
 
@@ -70,6 +74,9 @@ final class MetadataReplica implements StateMachine {
     }
 
     void start(MetadataOptions options) {
+        if (durable == null || durable.position().index() == 0) {
+            replayedLog = raftHost.getRaftLog().getGroup(GROUP_ID);
+        }
         if (durable != null) {
             openGroup(durable);
         } else if (hasLogDroppedEntries()) {
@@ -221,7 +228,7 @@ final class MetadataReplica implements StateMachine {
     @SuppressWarnings("ReferenceEquality") // Snapshots are immutable, and comparing their content is slow.
     private void writeState() {
         MetadataSnapshot snapshot = applied;
-        if (isWriting || snapshot == null || snapshot == durable) {
+        if (isWriting || snapshot == null || snapshot == durable || isReplayUnfinished(snapshot)) {
             return;
         }
         isWriting = true;
@@ -234,6 +241,16 @@ final class MetadataReplica implements StateMachine {
                             return content;
                         },
                         content -> handleWritten(snapshot, content, snapshot == applied));
+    }
+
+    /** An entry of a later term follows every stored entry that was committed. */
+    private boolean isReplayUnfinished(MetadataSnapshot snapshot) {
+        return !isInstalling
+                && snapshot.epoch() == replayedLog.hardState().epoch()
+                && snapshot.position().index() < replayedLog.lastIndex()
+                && !replayedLog.termStarts().isEmpty()
+                && snapshot.position().term()
+                        <= replayedLog.termStarts().getLast().term();
     }
 
     private void handleWritten(MetadataSnapshot snapshot, byte[] content, boolean isLatest) {

@@ -7,20 +7,27 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.node.Node;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-/** The founder starts without one of its files, after its Raft log has dropped the entries that could replace it. */
+/** The founder starts without one of its files. */
 final class DeletedFileTest {
     private static final int ROW_COUNT = 100;
 
@@ -40,6 +47,36 @@ final class DeletedFileTest {
         founder.getDisk().getMetadataFile().write(content);
         assertThat(startFounderAndListErrors(cluster)).isEmpty();
         assertThat(cluster.countRows(0, Shipments.TABLE)).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void soleNodePublishesNoOldStateWhileItReplaysItsLog() {
+        ScriptedCluster cluster = new ScriptedCluster(
+                1, 1, Duration.ofDays(1), List.of(Shipments.TABLE), ShipmentCluster.LARGE_LOG_OPTIONS);
+        for (int index = 0; index < 12; index++) {
+            byte[] comment = new byte[200_000];
+            new Random(index).nextBytes(comment);
+            Table table =
+                    Shipments.TABLE.withOptions(Map.of("comment", HexFormat.of().formatHex(comment)));
+            cluster.callNode(0, node -> node.getDatabase().changeSchema(schema -> schema.withTables(List.of(table))));
+        }
+        Machine founder = cluster.getMachine(0);
+        long lastVersion = founder.getMetadata().schema().version();
+        founder.getProcess().kill();
+        founder.getDisk().deleteMetadataFile();
+        Set<Long> publishedVersions = new HashSet<>();
+
+        founder.getDisk().setLatencyNanos(Duration.ofMillis(50).toNanos());
+        founder.start();
+        cluster.waitUntil("the log is replayed", Duration.ofSeconds(30), () -> {
+            ClusterMetadata metadata = founder.getMetadata();
+            if (founder.isRunning() && !metadata.ranges().isEmpty()) {
+                publishedVersions.add(metadata.schema().version());
+            }
+            return publishedVersions.contains(lastVersion);
+        });
+
+        assertThat(publishedVersions).containsExactly(lastVersion);
     }
 
     @Test

@@ -12,7 +12,9 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
+import io.rangeview.storage.log.RaftLogOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +41,20 @@ final class ScriptedCluster {
 
     /** With several ranges, {@link #countRows} and {@link #waitUntilServing} cover only the first. */
     ScriptedCluster(int nodeCount, int rangeCount, Duration backgroundRepairInterval, List<Table> tables) {
+        this(nodeCount, rangeCount, backgroundRepairInterval, tables, SimulatedProcess.SMALL_LOG_OPTIONS);
+    }
+
+    ScriptedCluster(
+            int nodeCount,
+            int rangeCount,
+            Duration backgroundRepairInterval,
+            List<Table> tables,
+            RaftLogOptions logOptions) {
         ClusterIdentity identity = new ClusterIdentity(new UUID(1, 1), "scripted", rangeCount, 1, nodeCount);
         this.cluster = new SimulatedCluster(
                 simulator,
-                new ClusterShape(identity, NodeOptions.DEFAULT, Duration.ofMinutes(5), backgroundRepairInterval, 1));
+                new ClusterShape(identity, NodeOptions.DEFAULT, Duration.ofMinutes(5), backgroundRepairInterval, 1),
+                logOptions);
         cluster.getMachines().forEach(this::startMachine);
         waitUntil(
                 "the range is assigned",

@@ -55,7 +55,7 @@ final class SimulatedCluster {
         this(simulator, shape, SimulatedProcess.SMALL_LOG_OPTIONS);
     }
 
-    private SimulatedCluster(Simulator simulator, ClusterShape shape, RaftLogOptions logOptions) {
+    SimulatedCluster(Simulator simulator, ClusterShape shape, RaftLogOptions logOptions) {
         this.simulator = simulator;
         this.backupStorage = new MemoryBackupStorage(simulator);
         this.network = new SimulatedNetwork(simulator);
