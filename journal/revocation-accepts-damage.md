@@ -14,4 +14,4 @@ until `recover-range --keep`. Damage that is found later is that of a one-node c
 
 **Test.** `SingleReplicaTest.revocationDoesNotAcceptDamageThatIsDetectedAfterTheSurvivorCheck`.
 
-**Cost.** One flag in the range map. In that window the whole range waits for the operator, and only the node's log names the cause.
+**Cost.** One flag in the range map. In that window the whole range waits for the operator, and only the node's log names the cause. A restart meanwhile opens the CQL port only after the replay's timeout of 30 s.

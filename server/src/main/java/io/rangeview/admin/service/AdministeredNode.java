@@ -29,7 +29,7 @@ public interface AdministeredNode {
     /** See {@link StatusExchange#pollSurvivorChecks}. */
     CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(Map<Integer, Long> survivorIdsByRange);
 
-    /** Returns whether this node currently hears from {@code nodeId}, which may be its own id. */
+    /** Returns whether this node currently hears from {@code nodeId}, which may be its own id, and that node has replayed its log. */
     boolean isReachable(long nodeId);
 
     /** Tells all reachable nodes that none of them runs on an old copy of its disk. */

@@ -99,8 +99,10 @@ final class ClusterStatusBuilder {
         checkNodes(nodes);
         nodes.stream()
                 .filter(node -> node.live() && !isReachable.test(node.id()))
-                .forEach(node -> problems.add("node " + node.address()
-                        + " is up, but has no connection to the node that reports this; repair that link"));
+                .forEach(
+                        node -> problems.add(
+                                "node " + node.address()
+                                        + " is up, but has no connection to the node that reports this, or is replaying its log; if that lasts over 30 s, repair that link"));
         nodes.forEach(this::checkDiskSpace);
         nodes.forEach(this::checkClock);
         checkRemovals(nodes);

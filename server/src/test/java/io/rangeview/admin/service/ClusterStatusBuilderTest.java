@@ -144,7 +144,11 @@ class ClusterStatusBuilderTest {
         ClusterStatus status =
                 ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1, nodeId -> nodeId != 2);
 
-        assertThat(status.problems()).singleElement().asString().startsWith("node 127.0.0.2 is up, but");
+        assertThat(status.problems())
+                .singleElement()
+                .asString()
+                .startsWith("node 127.0.0.2 is up, but")
+                .contains("or is replaying its log");
     }
 
     @Test
