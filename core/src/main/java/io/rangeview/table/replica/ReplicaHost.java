@@ -146,15 +146,34 @@ public final class ReplicaHost {
         listReplicas().forEach(replica -> replica.getProposer().proposeMaintenance());
     }
 
-    /** Trims each change log to {@code retention}, and all of them together to {@code maxBytes}. Pins can keep twice that. */
+    /**
+     * Trims each change log to {@code retention}, and all of them together to {@code maxBytes}. Pins can keep twice that, and more
+     * while the free disk space exceeds the logs' size: a build that loses its pin starts again, and would never end.
+     */
     public void trimChangeLogs(Duration retention, long maxBytes) {
         long totalBytes = listReplicas().stream()
                 .mapToLong(replica -> replica.getMember().getChangeLogTrimmer().getRetainedBytes())
                 .sum();
+        if (totalBytes / 2 <= maxBytes) {
+            trimEachChangeLog(retention, maxBytes, true);
+            return;
+        }
+        environment
+                .runtime()
+                .backgroundWorkers()
+                .submit(
+                        environment.snapshotReservations()::measureFreeBytes,
+                        freeBytes -> trimEachChangeLog(
+                                retention,
+                                maxBytes,
+                                totalBytes < freeBytes / environment.runtime().shardCount()));
+    }
+
+    private void trimEachChangeLog(Duration retention, long maxBytes, boolean keepsPinnedRecords) {
         for (BaseReplica replica : listReplicas()) {
             replica.getMember()
                     .getChangeLogTrimmer()
-                    .trimChangeLog(replica, retention, maxBytes / members.size(), totalBytes / 2 <= maxBytes);
+                    .trimChangeLog(replica, retention, maxBytes / members.size(), keepsPinnedRecords);
         }
     }
 

@@ -4,6 +4,7 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.storage.Family;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 final class ChangeLogPinTest {
     private static final int ROW_COUNT = 40;
+    private static final long MAX_LOG_BYTES = 256 << 10;
     private static final Duration RETENTION = Duration.ofSeconds(30);
     private static final Duration DELAY_PER_ROW = Duration.ofSeconds(5);
 
@@ -44,12 +46,20 @@ final class ChangeLogPinTest {
 
     @Test
     void stalledBuildDoesNotLetTheChangeLogGrowWithoutABound() {
-        long maxBytes = 256 << 10;
+        assertThat(measureChangeLogOfSlowBuild(new DiskUsage(MAX_LOG_BYTES, 0))).isLessThan(5 * MAX_LOG_BYTES / 2);
+    }
+
+    @Test
+    void slowBuildKeepsItsChangeLogWhileTheDiskHasSpace() {
+        assertThat(measureChangeLogOfSlowBuild(DiskUsage.UNLIMITED)).isGreaterThan(5 * MAX_LOG_BYTES);
+    }
+
+    private static long measureChangeLogOfSlowBuild(DiskUsage diskUsage) {
         NodeOptions defaults = NodeOptions.DEFAULT;
         var options = new NodeOptions(
                 defaults.requestTimeout(),
                 Duration.ofSeconds(2),
-                maxBytes,
+                MAX_LOG_BYTES,
                 defaults.queueBytes(),
                 defaults.queueBytes());
         var cluster = new ShipmentCluster(
@@ -67,13 +77,14 @@ final class ChangeLogPinTest {
         cluster.writeRows(machine, 200, 1, 20_000);
         cluster.startView(DRIVER_VIEW);
         cluster.runFor(Duration.ofMinutes(2));
+        machine.setDiskUsage(diskUsage);
 
         for (int driver = 0; driver < 300; driver++) {
             cluster.writeRows(machine, 50, driver, 10);
             cluster.runFor(Duration.ofMillis(200));
         }
 
-        assertThat(measureChangeLogBytes(machine)).isLessThan(5 * maxBytes / 2);
+        return measureChangeLogBytes(machine);
     }
 
     private static long measureChangeLogBytes(Machine machine) {

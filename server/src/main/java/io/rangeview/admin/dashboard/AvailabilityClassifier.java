@@ -6,13 +6,16 @@ import io.rangeview.admin.ClusterStatus.ViewSummary;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.admin.dashboard.Availability.Level;
+import io.rangeview.cluster.MemberState;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reduces successive cluster statuses to an {@link Availability}. Not thread-safe. */
 final class AvailabilityClassifier {
@@ -40,6 +43,23 @@ final class AvailabilityClassifier {
         if (unavailableCount > 0) {
             return describeRangeOutage(status, unavailableCount);
         }
+        long damagedCount = streamDamagedRanges(status)
+                .filter(range -> range.liveReplicas().size() == 1)
+                .count();
+        if (damagedCount > 0) {
+            return new Availability(
+                    Level.OUTAGE,
+                    "Outage: damaged rows",
+                    "The damaged tables and their views fail in " + formatRangeShare(status, damagedCount) + ".");
+        }
+        long singleCopyCount = countRangesAwaitingSecondCopy(status);
+        if (singleCopyCount > 0) {
+            return new Availability(
+                    Level.OUTAGE,
+                    "Outage: ranges with one replica",
+                    "Writes fail in " + formatRangeShare(status, singleCopyCount)
+                            + " until a second node has copied them, or is removed.");
+        }
         List<String> unavailableViews = listViews(status, ViewState.UNAVAILABLE);
         if (!unavailableViews.isEmpty()) {
             return new Availability(
@@ -52,11 +72,7 @@ final class AvailabilityClassifier {
 
     private static Availability describeRangeOutage(ClusterStatus status, long unavailableCount) {
         long downCount = countDownNodes(status);
-        String effect = String.format(
-                        Locale.ROOT,
-                        "Reads and writes fail in %,d of %,d ranges",
-                        unavailableCount,
-                        status.ranges().size())
+        String effect = "Reads and writes fail in " + formatRangeShare(status, unavailableCount)
                 + (status.views().isEmpty() ? "." : ", and all view reads are refused after max_staleness.");
         if (2 * downCount >= status.nodes().size()) {
             effect +=
@@ -79,6 +95,10 @@ final class AvailabilityClassifier {
         if (!previousLeaderlessRanges.isEmpty()) {
             effect.add("Requests wait for an election in " + formatQuantity(previousLeaderlessRanges.size(), "range")
                     + ".");
+        }
+        long damagedCount = streamDamagedRanges(status).count();
+        if (damagedCount > 0) {
+            effect.add("Requests can fail in " + formatQuantity(damagedCount, "range") + " with damaged rows.");
         }
         if (!buildingViews.isEmpty()) {
             effect.add("Reads of " + joinViews(buildingViews)
@@ -119,6 +139,30 @@ final class AvailabilityClassifier {
         return fillsViews
                 && job.state().equals(JobState.RUNNING.name())
                 && (job.view() == null || job.view().equals(viewName));
+    }
+
+    private static Stream<RangeSummary> streamDamagedRanges(ClusterStatus status) {
+        Set<Integer> indexes = status.waits().stream()
+                .filter(wait -> wait.cause() == WaitCause.DAMAGED_ROWS)
+                .flatMap(wait -> wait.ranges().stream())
+                .collect(Collectors.toSet());
+        return status.ranges().stream().filter(range -> indexes.contains(range.range()));
+    }
+
+    private static long countRangesAwaitingSecondCopy(ClusterStatus status) {
+        long activeCount = status.nodes().stream()
+                .filter(node -> !node.state().equals(MemberState.LEAVING.name()))
+                .count();
+        return activeCount <= 1
+                ? 0
+                : status.ranges().stream()
+                        .filter(range -> range.replicas().size() == 1)
+                        .count();
+    }
+
+    private static String formatRangeShare(ClusterStatus status, long rangeCount) {
+        return String.format(
+                Locale.ROOT, "%,d of %,d ranges", rangeCount, status.ranges().size());
     }
 
     private static boolean hasLiveMajority(RangeSummary range) {

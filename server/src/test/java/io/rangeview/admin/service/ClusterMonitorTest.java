@@ -20,6 +20,7 @@ import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -144,6 +145,32 @@ class ClusterMonitorTest {
         assertThat(Arrays.copyOfRange(buildingCounts, 64 + 15, 64 + 17)).containsExactly(0, 64 * 64);
         assertThat(dashboard.refreshIntervalMillis()).isEqualTo(6000);
         assertThat(Json.encode(dashboard).length).isLessThan(200_000);
+    }
+
+    @Test
+    void reportsRangesThatRefuseWritesWithOneReplicaAsAnOutage() {
+        node.replicas = List.of(1L);
+        node.members.removeLast();
+        node.statuses.keySet().retainAll(List.of(1L));
+
+        var availability = refreshAfter(1000).availability();
+
+        assertThat(availability.headline()).startsWith("Outage");
+        assertThat(availability.effect()).startsWith("Writes fail in 2 of 2 ranges");
+    }
+
+    @Test
+    void reportsDamagedRowsOfASoleReplicaAsAnOutage() {
+        node.replicas = List.of(1L);
+        node.members.removeIf(member -> member.getId() != 1);
+        node.statuses.keySet().retainAll(List.of(1L));
+        assertThat(refreshAfter(1000).availability().headline()).doesNotStartWith("Outage");
+        NodeStatus status = node.statuses.get(1L);
+        var wait = new QuorumStatus(1, true, List.of(), QuorumStatus.WaitCause.DAMAGED_ROWS, List.of());
+
+        node.statuses.put(1L, FakeNode.createStatus(1, status.replicas(), List.of(wait), status.views()));
+
+        assertThat(refreshAfter(1000).availability().headline()).isEqualTo("Outage: damaged rows");
     }
 
     private Dashboard refreshAfter(long delayMillis) {
