@@ -78,6 +78,8 @@ final class NodeAssembler implements ViewReplicaControl {
         Store baseStore = environment.baseStore();
         Store viewStore = environment.viewStore();
         var reservations = new SnapshotReservations(
+                environment.shards().getFirst().clock(),
+                baseStore,
                 () -> environment.metadataOptions().diskUsageSupplier().get().freeBytes()
                         - baseStore.getPendingDiskBytes()
                         - viewStore.getPendingDiskBytes());

@@ -68,6 +68,9 @@ public interface Store extends StoreReader {
         return 0;
     }
 
+    /** Returns the space to keep for the output of its largest compaction. Never blocks. */
+    long getCompactionReserveBytes();
+
     /** Sets the source of the bytes that others are about to write to the store's volume. It must not block. */
     default void setExternalPendingBytes(LongSupplier pendingBytes) {}
 

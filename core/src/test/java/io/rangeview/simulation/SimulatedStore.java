@@ -126,6 +126,11 @@ public final class SimulatedStore implements Store {
     }
 
     @Override
+    public long getCompactionReserveBytes() {
+        return compactionBytes;
+    }
+
+    @Override
     public long measureFreeDiskBytes(long jobBytes) {
         return Math.max(0, freeDiskBytes - Math.min(compactionBytes, MAX_COMPACTION_BYTES_PER_JOB_BYTE * jobBytes));
     }

@@ -253,15 +253,18 @@ final class BufferedStore implements Store, AutoCloseable {
     }
 
     @Override
+    public long getCompactionReserveBytes() {
+        return database.computeCompactionReserveBytes(getUnflushedBytes());
+    }
+
+    @Override
     public void setExternalPendingBytes(LongSupplier pendingBytes) {
         database.setExternalPendingBytes(pendingBytes);
     }
 
     @Override
     public long measureFreeDiskBytes(long jobBytes) {
-        long compactionBytes = Math.min(
-                database.computeCompactionReserveBytes(getUnflushedBytes()),
-                MAX_COMPACTION_BYTES_PER_JOB_BYTE * jobBytes);
+        long compactionBytes = Math.min(getCompactionReserveBytes(), MAX_COMPACTION_BYTES_PER_JOB_BYTE * jobBytes);
         return Math.max(0, database.measureFreeBytes() - getPendingDiskBytes() - compactionBytes);
     }
 

@@ -77,6 +77,9 @@ public final class RangeMember implements StateMachine {
     /** Set from a self-check that found no usable state, or from a gap before the log of a sole replica, until a snapshot is installed. */
     private boolean isStateLost;
 
+    /** The next snapshot starts only above this much free space, also after a self-check. It is 0 unless one was abandoned for space. */
+    private long requiredFreeBytes;
+
     /** The {@link DriftMarks}. */
     private Set<Integer> driftedTableIds;
 
@@ -183,6 +186,14 @@ public final class RangeMember implements StateMachine {
 
     ProposalPrefetcher getProposalPrefetcher() {
         return host.getProposalPrefetcher();
+    }
+
+    long getRequiredFreeBytes() {
+        return requiredFreeBytes;
+    }
+
+    void setRequiredFreeBytes(long byteCount) {
+        requiredFreeBytes = byteCount;
     }
 
     int getEpoch() {
@@ -305,6 +316,7 @@ public final class RangeMember implements StateMachine {
     }
 
     void handleSnapshotStored(RangeState state, boolean isDamaged) {
+        requiredFreeBytes = 0;
         host.startSnapshotTransfers();
         if (isDamaged) {
             isSuspect = true;
@@ -481,6 +493,7 @@ public final class RangeMember implements StateMachine {
 
     private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
+        requiredFreeBytes = isDrifted ? requiredFreeBytes : 0;
         fallbackPosition = isDrifted ? position : null;
         receiver = new SnapshotReceiver(environment, host.getStore(), this, position, base, isDrifted);
         logReleaser = new LogReleaser(environment, host.getRaftHost().getRaftLog(), this);

@@ -61,9 +61,6 @@ final class SnapshotReceiver {
     /** The size of the chunks of the current transfer. */
     private long receivedBytes;
 
-    /** The next transfer starts only above this much free space. */
-    private long requiredFreeBytes;
-
     private @Nullable IncomingTransfer transfer;
 
     /** That of the latest transfer. */
@@ -157,8 +154,13 @@ final class SnapshotReceiver {
                         writer.requiresStaging(),
                         measureFreeBytes()),
                 held -> {
-                    reservation = held.freeBytes() > requiredFreeBytes
-                            ? environment.snapshotReservations().openReservation(requiredFreeBytes > 0)
+                    long compactionBytes = held.hasState()
+                            ? environment
+                                    .snapshotReservations()
+                                    .computeCompactionBytes(member.getRequiredFreeBytes() / 2)
+                            : 0;
+                    reservation = held.freeBytes() > member.getRequiredFreeBytes() + compactionBytes
+                            ? environment.snapshotReservations().openReservation(member.getRequiredFreeBytes() > 0)
                             : null;
                     if (reservation == null) {
                         postponeTransfer();
@@ -334,12 +336,12 @@ final class SnapshotReceiver {
                 boolean isTransferOpen = chunkTransfer != null && chunkTransfer.equals(transfer);
                 if (result == null) {
                     if (isTransferOpen || state != null) {
-                        if (requiredFreeBytes == 0) {
+                        if (member.getRequiredFreeBytes() == 0) {
                             LOGGER.warn(
-                                    "Range {}: the snapshot waits for free disk space of twice its size",
+                                    "Range {}: the snapshot waits for free disk space of twice its size, beside that for a compaction",
                                     member.getKeyspace().range());
                         }
-                        requiredFreeBytes = 2 * ownBytes;
+                        member.setRequiredFreeBytes(2 * ownBytes);
                         postponeTransfer();
                         // The store frees the staged chunks only after their deletion is flushed.
                         member.handleFlushRequired();

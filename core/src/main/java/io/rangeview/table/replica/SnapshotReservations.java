@@ -1,7 +1,10 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.runtime.Clock;
+import io.rangeview.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +12,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides a node's free disk space among the incoming snapshots of all shards. An installation writes the staged rows again and
  * cannot pause, so each staged chunk reserves its size until it is installed. Thread-safe.
+ *
+ * <p>Replaced rows stay until a compaction, so consecutive snapshots count as one job for the compaction's reserve.
  */
 public final class SnapshotReservations {
+    private static final long JOB_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final Clock clock;
+    private final Store store;
     private final LongSupplier freeBytesSupplier;
     private final List<Reservation> reservations = new ArrayList<>();
     private volatile long latestFreeBytes = Long.MAX_VALUE;
+    private long jobInstalledBytes;
+    private long jobActivityNanos;
+
+    /** The store's reserve before the job's first installation. A compaction drops the replaced rows, so its output has not grown since. */
+    private long jobCompactionBytes;
 
     /** {@code freeBytesSupplier} excludes the disk reserve and the stores' pending writes, and blocks on the file system. */
-    public SnapshotReservations(LongSupplier freeBytesSupplier) {
+    public SnapshotReservations(Clock clock, Store store, LongSupplier freeBytesSupplier) {
+        this.clock = clock;
+        this.store = store;
         this.freeBytesSupplier = freeBytesSupplier;
     }
 
@@ -28,6 +44,18 @@ public final class SnapshotReservations {
     /** Returns the free bytes that no installation needs. It blocks on the file system. */
     long measureFreeBytes() {
         return Math.max(0, sampleFreeBytes() - sumInstallingBytes());
+    }
+
+    /** Returns the space to keep for a compaction if {@code addedBytes} more are installed. It may use half of the disk reserve. */
+    synchronized long computeCompactionBytes(long addedBytes) {
+        if (clock.getMonotonicNanos() - jobActivityNanos >= JOB_IDLE_TIMEOUT_NANOS) {
+            jobInstalledBytes = 0;
+        }
+        jobActivityNanos = clock.getMonotonicNanos();
+        long storeBytes = store.getCompactionReserveBytes();
+        jobCompactionBytes = jobInstalledBytes == 0 ? storeBytes : Math.min(storeBytes, jobCompactionBytes);
+        long maxBytes = Store.MAX_COMPACTION_BYTES_PER_JOB_BYTE * (jobInstalledBytes + addedBytes);
+        return Math.max(0, Math.min(jobCompactionBytes, maxBytes) - Store.DISK_RESERVE_BYTES / 2);
     }
 
     long getLatestFreeBytes() {
@@ -73,11 +101,26 @@ public final class SnapshotReservations {
          * transfers. It blocks on the file system.
          */
         boolean tryReserveChunk(long chunkBytes, boolean isLast) {
-            long freeBytes = sampleFreeBytes();
             synchronized (SnapshotReservations.this) {
                 byteCount += chunkBytes;
-                if (freeBytes < sumBytes(other -> other.isInstalling || other.byteCount >= byteCount)) {
-                    close();
+            }
+            boolean isReserved = tryConfirmSpace(isLast);
+            if (!isReserved && isRetry && store.getPendingDiskBytes() > 0) {
+                // The written part of a running flush counts twice until it ends.
+                store.flush();
+                isReserved = tryConfirmSpace(isLast);
+            }
+            if (!isReserved) {
+                close();
+            }
+            return isReserved;
+        }
+
+        private boolean tryConfirmSpace(boolean isLast) {
+            long freeBytes = sampleFreeBytes();
+            synchronized (SnapshotReservations.this) {
+                long reservedBytes = sumBytes(other -> other.isInstalling || other.byteCount >= byteCount);
+                if (freeBytes < reservedBytes + computeCompactionBytes(reservedBytes)) {
                     return false;
                 }
                 isInstalling = isLast;
@@ -88,6 +131,8 @@ public final class SnapshotReservations {
         void releaseBytes(long installedBytes) {
             synchronized (SnapshotReservations.this) {
                 byteCount = Math.max(0, byteCount - installedBytes);
+                jobInstalledBytes += installedBytes;
+                jobActivityNanos = clock.getMonotonicNanos();
             }
         }
 

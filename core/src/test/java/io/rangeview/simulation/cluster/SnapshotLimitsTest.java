@@ -9,6 +9,7 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,24 @@ final class SnapshotLimitsTest {
         assertThat(cluster.getCounter(receiver, Counter.RESTORED_BYTES)).isLessThan(2L * ROW_COUNT * MANIFEST_BYTES);
 
         receiver.setDiskUsage(DiskUsage.UNLIMITED);
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void installsASnapshotOnlyBesideTheSpaceForItsShareOfACompaction() {
+        long rowBytes = (long) ROW_COUNT * 100_000;
+        for (int id = 0; id < ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(writer, id, List.of(ShipmentCluster.createUpsert(0, 1, 100_000))));
+        }
+        receiver.getDisk().getBaseStore().setCompactionBytes(1 << 30);
+        receiver.setDiskUsage(new DiskUsage(3 * rowBytes, 0));
+        receiver.start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(ShipmentCluster.listValues(cluster.listStoredRows(receiver, Shipments.TABLE), Shipments.DRIVER))
+                .containsOnly(0);
+
+        receiver.setDiskUsage(new DiskUsage(6 * rowBytes, 0));
         cluster.assertConvergence(ROW_COUNT);
     }
 
