@@ -17,6 +17,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Store;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -81,12 +82,15 @@ final class JobDiskSpaceTest {
 
     @Test
     void restoresASmallTableBelowTheCompactionReserve() {
-        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 500);
-        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
-        setUnreservedBytes(cluster.getMachine(2), 1 << 20);
-        cluster.getMachine(2).getDisk().getBaseStore().setCompactionBytes(1 << 30);
+        assertThat(restoreBelowTheCompactionReserve(1 << 20).state()).isEqualTo(JobState.DONE);
+    }
 
-        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+    @Test
+    @ExpectedFailure(message = "[restore of a third of the free space]")
+    void restoresAnyTableThatFitsBelowTheCompactionReserve() {
+        assertThat(restoreBelowTheCompactionReserve(3 * ROW_COUNT * 500).state())
+                .as("restore of a third of the free space")
+                .isEqualTo(JobState.DONE);
     }
 
     @Test
@@ -147,6 +151,14 @@ final class JobDiskSpaceTest {
             setUnreservedBytes(machine, (25 << 20) - writtenBytes);
         });
         assertThat(rebuildView(soleCluster).state()).isEqualTo(JobState.DONE);
+    }
+
+    private Job restoreBelowTheCompactionReserve(long unreservedBytes) {
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 500);
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        setUnreservedBytes(cluster.getMachine(2), unreservedBytes);
+        cluster.getMachine(2).getDisk().getBaseStore().setCompactionBytes(1 << 30);
+        return awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
     }
 
     private static Job rebuildView(ScriptedCluster target) {
