@@ -88,10 +88,14 @@ final class LateRequestDetector {
         pauseDelayMicros = Math.max(0, pauseDelayMicros);
         long delayMicros =
                 Math.max(pauseDelayMicros, connectionDelayMicros > maxDelayMicros ? 0 : connectionDelayMicros);
+        long outageDelayMicros = ageMicros > ClusterClock.TOLERANCE_MICROS ? connectionDelayMicros : 0;
         // A retry with a fixed timestamp shows the same delay, but its connection has had heartbeats.
-        boolean followsOutage = Math.min(delayMicros, connectionAgeMicros) > ClientClock.MAX_SILENCE_MICROS
+        boolean followsOutage = outageDelayMicros > ClientClock.MAX_SILENCE_MICROS
+                && outageDelayMicros <= connectionAgeMicros + MAX_DELAY_MICROS
                 && monotonicMicros - clientClock.getSilenceEndMicros() < BACKLOG_MICROS;
-        return new Arrival(monotonicMicros, delayMicros, followsOutage ? delayMicros : pauseDelayMicros);
+        return followsOutage
+                ? new Arrival(monotonicMicros, outageDelayMicros, outageDelayMicros)
+                : new Arrival(monotonicMicros, delayMicros, pauseDelayMicros);
     }
 
     /** Returns the {@link IssueSchema} of a request that is planned at {@code monotonicMicros}. A stale plan is replaced at any time after the arrival. */

@@ -26,7 +26,8 @@ class LateRequestDetectorTest {
         assertThat(findSchema(1000, 3600, 0)).isEqualTo(NOT_LATE);
         assertThat(findSchema(1000, 13, 13)).isEqualTo(createIssueSchema(987));
         assertThat(findSchema(1000, 90, 90)).isEqualTo(createIssueSchema(910));
-        assertThat(findSchema(1000, 950, 950))
+        sendHeartbeats(1000);
+        assertThat(sendRequest(connection, 1000, 950))
                 .as("a deliberately old timestamp")
                 .isEqualTo(NOT_LATE);
         assertThat(findSchema(1000, 0, 90)).as("a corrected clock").isEqualTo(NOT_LATE);
@@ -172,10 +173,7 @@ class LateRequestDetectorTest {
     @Test
     void retryWithAFixedTimestampExpiresOnlyInTheBacklogOfASilentConnection() {
         recordTicks(0, 500);
-        sendRequest(connection, 0, 0);
-        for (int second = 30; second < 200; second += 30) {
-            connection.recordFrame(second * SECOND);
-        }
+        sendHeartbeats(200);
 
         assertThat(sendRequest(connection, 200, 190)).isEqualTo(createIssueSchema(10));
         assertThat(sendRequest(connection, 400, 390)).isEqualTo(EXPIRED);
@@ -184,7 +182,6 @@ class LateRequestDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[schema of the delayed request]")
     void requestExpiresAfterTwentyMinutesInTheNetwork() {
         recordTicks(300, 1300);
 
@@ -236,6 +233,14 @@ class LateRequestDetectorTest {
         assertThat(sendSequentialRequest(51, 51 * SECOND))
                 .as("schema of the timely request")
                 .isEqualTo(NOT_LATE);
+    }
+
+    /** They follow a timely request at second 0. */
+    private void sendHeartbeats(int endSeconds) {
+        sendRequest(connection, 0, 0);
+        for (int second = 30; second < endSeconds; second += 30) {
+            connection.recordFrame(second * SECOND);
+        }
     }
 
     private IssueSchema sendSequentialRequest(int nowSeconds, long timestampMicros) {
