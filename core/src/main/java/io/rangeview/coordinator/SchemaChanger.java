@@ -7,6 +7,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -27,7 +28,7 @@ final class SchemaChanger {
     }
 
     CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change, CommandOrigin origin) {
-        return attemptChange(change, origin, 1);
+        return attemptChange(change, origin, 1, List.of());
     }
 
     /** Replaces the metadata service's {@link TimeoutException} with a {@link RequestException} of {@code kind}. */
@@ -39,7 +40,9 @@ final class SchemaChanger {
                         : failure));
     }
 
-    private CompletableFuture<Boolean> attemptChange(UnaryOperator<Schema> change, CommandOrigin origin, int attempt) {
+    /** @param firstTruncatedIds the tables that the first attempt would have truncated */
+    private CompletableFuture<Boolean> attemptChange(
+            UnaryOperator<Schema> change, CommandOrigin origin, int attempt, List<Integer> firstTruncatedIds) {
         return translateTimeout(metadataService.readLatest(), RequestException.Kind.UNAVAILABLE)
                 .thenCompose(metadata -> {
                     Schema oldSchema = metadata.schema();
@@ -47,6 +50,8 @@ final class SchemaChanger {
                     if (newSchema.version() == oldSchema.version()) {
                         return CompletableFuture.completedFuture(false);
                     }
+                    List<Integer> truncatedIds =
+                            attempt == 1 ? listTruncatedIds(oldSchema, newSchema) : firstTruncatedIds;
                     MetadataCommand command =
                             origin.wrapCommand(new MetadataCommand.UpdateSchema(oldSchema.version(), newSchema));
                     return translateTimeout(metadataService.submit(command), RequestException.Kind.TIMEOUT)
@@ -59,21 +64,36 @@ final class SchemaChanger {
                                 if (result.equals(CommandResult.UNAUTHORIZED)) {
                                     throw new RequestException(RequestException.Kind.STALE_SCHEMA, result.message());
                                 }
+                                Schema currentSchema =
+                                        metadataService.getMetadata().schema();
+                                if (result.equals(CommandResult.SUPERSEDED)
+                                        && areAllRemoved(truncatedIds, currentSchema)) {
+                                    // Another truncation has committed since this one was issued, and counts for both.
+                                    return awaitSchema(currentSchema.version()).thenApply(_ -> true);
+                                }
                                 // After a concurrent change, the statement may have nothing left to do.
                                 if (result.equals(CommandResult.SUPERSEDED)
-                                        && metadataService
-                                                        .getMetadata()
-                                                        .schema()
-                                                        .version()
-                                                == oldSchema.version()) {
+                                        && currentSchema.version() == oldSchema.version()) {
                                     throw new RequestException(RequestException.Kind.TIMEOUT, result.message());
                                 }
                                 return attempt < MAX_ATTEMPTS
-                                        ? attemptChange(change, origin, attempt + 1)
+                                        ? attemptChange(change, origin, attempt + 1, truncatedIds)
                                         : CompletableFuture.failedFuture(new RequestException(
                                                 RequestException.Kind.OVERLOADED, result.message()));
                             });
                 });
+    }
+
+    private static List<Integer> listTruncatedIds(Schema oldSchema, Schema newSchema) {
+        return oldSchema.listNamedTables().stream()
+                .filter(table -> newSchema.findTable(table.id()) == null
+                        && newSchema.findTable(table.keyspace(), table.name()) != null)
+                .map(Table::id)
+                .toList();
+    }
+
+    private static boolean areAllRemoved(List<Integer> tableIds, Schema schema) {
+        return !tableIds.isEmpty() && tableIds.stream().allMatch(id -> schema.findTable(id) == null);
     }
 
     /**
