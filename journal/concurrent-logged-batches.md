@@ -43,6 +43,8 @@ ranks above the evicted batches.
 
 A range keeps 4,096 rows of unfinished parts, and 2,048 evicted rows that conflict with them. Beyond that, a late part wins. Making further checks wait
 instead was built. With 128 concurrent batches of 200 rows on two ranges, which conflict with nothing, 119 of 400 were `Unavailable`, against none. It was not kept.
+Keeping every check and conflicting write, as a table on disk would, was tried by lifting both limits in memory. With 32 concurrent batches of 1,000 distinct rows in
+10 shared partitions, at least 294 of 300 failed in each of three runs, against none. Each check is compared with all retained ones of its partition, so the table on disk was not built.
 
 A client's order can [contradict the ranks](raised-rank-mixes-batches.md). By reasoning, so can its plain writes; its order then wins in the partitions where both meet.
 

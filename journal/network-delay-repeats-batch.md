@@ -14,13 +14,14 @@ Letting every write expire that its connection shows to be a minute late timed o
 ## Fix
 
 Drivers send heartbeats, so a connection without a frame for 100 s was interrupted. For the next 10 s, its writes that are as late get `WriteTimeout`.
+The first version took a timestamp over 15 minutes old for deliberate, and an attempt after 15 minutes still won. The bound is now the connection's age plus a minute.
 
-**Still open.** A link that lags by minutes without falling silent carries the same bytes as such retries. A timestamp that is over 15 minutes old counts as deliberate.
+**Still open.** A link that lags by minutes without falling silent carries the same bytes as such retries.
 
 ## Test
 
 In `LateRequestDetectorTest`, `requestExpiresAfterMinutesInTheNetwork` and `retryWithAFixedTimestampExpiresOnlyInTheBacklogOfASilentConnection`.
-`requestExpiresAfterTwentyMinutesInTheNetwork` is expected to fail.
+`requestExpiresAfterMinutesOnAConnectionThatIsNeverSilent` is expected to fail.
 
 ## Cost
 

@@ -14,6 +14,8 @@ A write times out if its client wrote the same values to the old table, with the
 No row returned in those cases, and new equal writes succeeded.
 
 **Still open.** The range may have evicted the retry, and the attempts of a statement with `now()` have different values.
+Timing out every write that an evicted write of its client may have overtaken before the truncation was built. It failed 16 of 8,102 first attempts of a
+bulk load during 10 truncations, against none of 19,132, and was not kept.
 
 ## Test
 

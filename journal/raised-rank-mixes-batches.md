@@ -20,8 +20,8 @@ first. Whether it then beat another client's batch of a rank between the two dep
 
 **Still open.** If the three batches are concurrent, and the later batch of the client writes only one of two partitions, the raised batch loses there and wins in the
 other. Letting the rank win everywhere was built. A client pipelined two batches, of which the first also wrote a row of a clock 1 s ahead: all 300 pairs ended
-with the first value, against none. It was not kept. A second round of checks
-with the final rank cannot know the other two ranks, so it would refuse ordinary contended batches.
+with the first value, against none. It was not kept. A second round of checks with the raised rank was built too. It refused a batch in all 300 of those pairs,
+and 3 of 2,400 contended batches of clocks 5 ms apart, against none. It was not kept either.
 
 ## Test
 
