@@ -17,6 +17,9 @@ which can take over a thousand times as much.
 **Fix.** `PlanSizes` estimates those from the syntax, before planning, and `PlanMemory` refuses a request that does not fit. A cached plan is not
 counted again. Reads and writes have separate limits. One request counts as at most three quarters of its limit, so every valid one can still run.
 
+**First attempt.** It counted only the tokens of a `SELECT`. An independent model tester then stopped a node with 4,000 unprepared `SELECT *` of 400 or 1,000
+columns, while its two peers were paused. Selected columns now count too.
+
 **Rejected.** Sharing the column data of JSON plans: the operations and syntax trees would still need a limit.
 
 **Tests.** `PlanMemoryTest`.

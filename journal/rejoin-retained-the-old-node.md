@@ -19,6 +19,8 @@ Four `512m` nodes took 32,000 writes between rejoins. The figures are the live h
 **Fix.** The supervisor references only the current instance, and forwards a stop to that. Class histograms then show one of each server, store and
 log. Threads, descriptors and native memory do not grow with the rejoins either.
 
+The checker then passed with the same seed, in which that node again rejoined twice.
+
 **Wrong guesses.** The restore, because its request was the last line of the log, and four commits on snapshots and restores, because an earlier run
 had passed. The failed process left no heap dump, so its cause is inferred from its log and this reproduction.
 

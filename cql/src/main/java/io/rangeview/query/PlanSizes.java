@@ -10,6 +10,7 @@ import io.rangeview.schema.Table;
 final class PlanSizes {
     private static final long BYTES_PER_TOKEN = 64;
     private static final long BYTES_PER_PLAN_COLUMN = 64;
+    private static final long BYTES_PER_SELECTED_COLUMN = 160;
     private static final long BYTES_PER_OPERATION = 256;
     private static final long BYTES_PER_ASSIGNMENT = 32;
 
@@ -25,7 +26,8 @@ final class PlanSizes {
             return 0;
         }
         return BYTES_PER_TOKEN * statement.getParsedStatement().tokenCount()
-                + BYTES_PER_PLAN_COLUMN * countPlanColumns(syntax, schema);
+                + BYTES_PER_PLAN_COLUMN * countPlanColumns(syntax, schema)
+                + BYTES_PER_SELECTED_COLUMN * countSelectedColumns(syntax, schema);
     }
 
     /** Returns the size of the row operations that a batch holds until it ends. {@code syntax} is the batch, or a part of it. */
@@ -54,6 +56,20 @@ final class PlanSizes {
                 countTableColumns(write, schema);
             default -> 0;
         };
+    }
+
+    /** Returns 0 for a system table, whose reads wait for no replica. */
+    private static int countSelectedColumns(Statement syntax, Schema schema) {
+        if (!(syntax instanceof Statement.Select select)) {
+            return 0;
+        }
+        Table table = schema.findTable(select.table().keyspace(), select.table().name());
+        if (table == null) {
+            return 0;
+        }
+        return select.selectors().isEmpty()
+                ? table.getColumns().size()
+                : select.selectors().size();
     }
 
     private static int countAssignments(WriteStatement write, Schema schema) {

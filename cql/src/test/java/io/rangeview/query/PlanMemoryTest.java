@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** The syntax trees, plans and row operations that unfinished requests hold. */
 final class PlanMemoryTest {
-    private static final int REQUEST_COUNT = 50;
+    private static final int REQUEST_COUNT = 80;
     private static final String JSON_INSERT = "INSERT INTO wide JSON '{\"id\": 1}';";
 
     private final QueryFixture fixture = new QueryFixture("CREATE TABLE wide (id int PRIMARY KEY"
@@ -47,6 +47,12 @@ final class PlanMemoryTest {
         byte[] id = prepareStatement(query);
         assertThat(runConcurrently(() -> processor.executePrepared(id, QueryOptions.DEFAULT, fixture.client)))
                 .noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void refusesExcessReadsOfAllColumns() {
+        assertOnlyExcessRequestsAreRefused(() -> startQuery("SELECT * FROM wide WHERE id = 1"));
+        assertOnlyExcessRequestsAreRefused(() -> startQuery("SELECT JSON * FROM wide WHERE id = 1"));
     }
 
     @Test
