@@ -50,7 +50,7 @@ final class UnsentResponseTest {
     void boundsTheResultsOfFailedConditions() throws IOException {
         byte[] key = Values.encodeInt(1);
         cluster.database.conditionResult =
-                new ConditionResult(false, List.of(List.of(key, key, new byte[0], new byte[ROW_BYTES])));
+                new ConditionResult(false, List.of(List.of(key, key, new byte[0], new byte[ROW_BYTES])), false);
         cluster.database.writeHandler = _ -> completion;
 
         assertUnsentBytesAreBounded(id -> "INSERT INTO shop.items (id, position) VALUES (" + id + ", 1) IF NOT EXISTS");

@@ -106,6 +106,21 @@ class ConditionalWriteTest {
                 "READ");
     }
 
+    @Test
+    void failedStaticConditionShowsItsColumnsBehindManyDeletedRows() {
+        String update = "UPDATE copies SET title = 'Emma' WHERE isbn = 2 IF title = 'Ulysses'";
+        for (int copy = 0; copy < 512; copy++) {
+            fixture.executeQuery("DELETE FROM copies WHERE isbn = 2 AND copy = " + copy);
+        }
+        assertThat(fixture.selectRows(update)).containsExactly(createRow(false));
+
+        fixture.executeQuery("INSERT INTO copies (isbn, copy) VALUES (2, 512)");
+
+        assertThat(fixture.selectRows(update)).containsExactly(createRow(false, null));
+        assertThat(fixture.selectRows("BEGIN BATCH " + update + " APPLY BATCH"))
+                .containsExactly(createRow(false, 2, null, null));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             DELETE FROM copies USING TIMESTAMP 1 WHERE isbn = 1 AND copy = 1 IF EXISTS | USING TIMESTAMP

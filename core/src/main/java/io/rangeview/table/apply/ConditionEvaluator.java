@@ -67,7 +67,7 @@ final class ConditionEvaluator {
      * @throws RequestException if a column was dropped, or the rows are too large
      */
     @Nullable
-    ReadResult findFailure(Conditions conditions) {
+    ReadResult findFailure(Conditions conditions, List<byte[]> partitionKey) {
         boolean areAllMet = true;
         for (Condition condition : conditions.conditions()) {
             areAllMet &= isMet(condition);
@@ -75,13 +75,22 @@ final class ConditionEvaluator {
         if (areAllMet) {
             return null;
         }
-        List<VisibleRow> resultRows = listResultRows(conditions);
+        boolean namesOnlyStaticCells =
+                conditions.conditions().stream().map(Condition::clustering).allMatch(table::isStaticClustering);
+        boolean mayHaveUnreadRow = namesOnlyStaticCells && !loadFirstLiveRow();
+        List<VisibleRow> resultRows = listResultRows(mayHaveUnreadRow);
         ByteWriter output = new ByteWriter();
         for (VisibleRow row : resultRows) {
             for (int columnId : conditions.resultColumnIds()) {
-                RowProjector.appendValue(getValue(row, getColumn(columnId)), output);
+                Column column = getColumn(columnId);
+                int keyIndex =
+                        row.isLive() ? -1 : table.getTable().partitionKey().indexOf(column);
+                RowProjector.appendValue(keyIndex < 0 ? getValue(row, column) : partitionKey.get(keyIndex), output);
                 table.checkLimit("the size of its result in bytes", output.getLength(), MAX_RESULT_BYTES);
             }
+        }
+        if (mayHaveUnreadRow) {
+            output.writeBoolean(true);
         }
         return new ReadResult(resultRows.size(), output.toByteArray(), null, List.of());
     }
@@ -152,28 +161,32 @@ final class ConditionEvaluator {
                 && collectionType.decodeElements(value).isEmpty();
     }
 
-    private List<VisibleRow> listResultRows(Conditions conditions) {
-        boolean namesOnlyStaticCells =
-                conditions.conditions().stream().map(Condition::clustering).allMatch(table::isStaticClustering);
+    private List<VisibleRow> listResultRows(boolean mayHaveUnreadRow) {
         boolean hasClustering = !table.getTable().clusteringKey().isEmpty();
-        if (namesOnlyStaticCells) {
-            loadFirstLiveRow();
-        }
         Map<byte[], VisibleRow> namedRows = hasClustering ? rows.tailMap(encodeRowKey(List.of()), false) : rows;
         List<VisibleRow> liveRows =
                 namedRows.values().stream().filter(VisibleRow::isLive).toList();
-        return liveRows.isEmpty() && hasClustering && getRow(List.of()).isLive()
+        return liveRows.isEmpty()
+                        && hasClustering
+                        && (mayHaveUnreadRow || getRow(List.of()).isLive())
                 ? List.of(getRow(List.of()))
                 : liveRows;
     }
 
-    private void loadFirstLiveRow() {
+    /** Returns false if the search ends at its limit without a live row. Earlier entry formats take that for the partition's end. */
+    private boolean loadFirstLiveRow() {
         KeyRange keys = RowKeys.getClusteredRowKeys(partitionPrefix);
-        for (byte[] key : buffer.listKeys(keys, MAX_KEYS_SEARCHED_FOR_FIRST_ROW)) {
+        List<byte[]> searchedKeys = buffer.listKeys(keys, MAX_KEYS_SEARCHED_FOR_FIRST_ROW);
+        for (byte[] key : searchedKeys) {
             if (getRowAt(key).isLive()) {
-                return;
+                return true;
             }
         }
+        return searchedKeys.isEmpty()
+                || !format.isAtLeast(EntryFormat.FORMAT_4)
+                || buffer.listKeys(new KeyRange(searchedKeys.getLast(), keys.end()), 2)
+                                .size()
+                        < 2;
     }
 
     private byte @Nullable [] getValue(VisibleRow row, Column column) {

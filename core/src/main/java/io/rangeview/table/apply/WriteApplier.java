@@ -216,7 +216,7 @@ final class WriteApplier {
             long startBytes = budget.getUsedBytes();
             ConditionEvaluator evaluator = new ConditionEvaluator(
                     buffer, table, partitionPrefix, command.leaderTimeMicros(), state.getEntryFormat(), deleteMask);
-            ReadResult currentRows = evaluator.findFailure(write.conditions());
+            ReadResult currentRows = evaluator.findFailure(write.conditions(), write.partitionKey());
             if (currentRows != null) {
                 recentWrite = overtakes.recordFailedConditions();
                 return new WriteOutcome(command.id(), null, currentRows);

@@ -80,7 +80,8 @@ final class ConditionalWriter {
 
     private QueryResult createResult(ConditionResult result) {
         byte[] isApplied = Values.encodeFields(List.of(Values.encodeBoolean(result.isApplied())));
-        if (result.rows().isEmpty() || !hasContent(result.rows().getFirst())) {
+        if (result.rows().isEmpty()
+                || (!result.mayHaveUnreadRow() && !hasContent(result.rows().getFirst()))) {
             return new QueryResult.Rows(appliedColumn, 1, List.of(isApplied), null, List.of());
         }
         int[] readIndexes =
