@@ -7,7 +7,7 @@
 **Cause.** `CET`, `EET`, `MET` and `WET` are also regions of the time zone database, and an author can mean either.
 
 **Fix.** A timestamp is rejected if the two readings differ. Rejecting the names in winter too would refuse files that are read correctly.
-CQL still reads them as regions, which its page now says: that rule would break a running application on the first day of summer time.
+CQL still reads them as regions, as Cassandra 5.0.9 does.
 
 **Test.** `ValueParserTest.rejectsTheAbbreviationOfAStandardTimeInSummer`.
 
