@@ -2,7 +2,9 @@ package io.rangeview.query;
 
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.rangeview.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -152,6 +154,34 @@ class CopiedWriteTest {
         fixture.assertInvalid("INSERT INTO loans (id) VALUES (1) USING TIMESTAMP 5 AND READTIME -1", "negative");
         fixture.assertInvalid("DELETE FROM loans USING TIMESTAMP 5 AND READTIME 9 WHERE id = 1", "no READTIME");
         fixture.assertInvalid("BEGIN BATCH USING READTIME 9 APPLY BATCH", "put it on the statements");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after both requests]")
+    void copiedElementFollowsAPredecessorOfALaterRequest() {
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 2 SET pages += [2] WHERE id = 1");
+
+        fixture.executeQuery(formatCopy(3, 9, List.of(3)));
+        fixture.executeQuery(formatCopy(2, 9, List.of(2)));
+
+        assertThat(fixture.selectValues("SELECT pages FROM loans"))
+                .as("list after both requests")
+                .containsExactly(List.of(2, 3));
+    }
+
+    @Test
+    @ExpectedFailure(message = "could restore removed elements")
+    void firstCopyAddsAnElementBesideManyStoredOriginals() {
+        List<Integer> pages = IntStream.range(0, 10_000).boxed().toList();
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += " + pages + " WHERE id = 1");
+        assertThat(catchThrowable(() -> fixture.executeQuery(formatCopy(5, 9, pages))) == null)
+                .as("first request is applied")
+                .isTrue();
+
+        fixture.executeQuery(formatCopy(4, 9, List.of(-1)));
+
+        assertThat((List<?>) fixture.selectValues("SELECT pages FROM loans").getFirst())
+                .hasSize(10_001);
     }
 
     private static String formatCopy(long writeMicros, long readMicros, List<Integer> pages) {
