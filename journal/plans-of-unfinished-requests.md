@@ -18,11 +18,13 @@ which can take over a thousand times as much.
 counted again. Reads and writes have separate limits. One request counts as at most three quarters of its limit, so every valid one can still run.
 
 **First attempt.** It counted only the tokens of a `SELECT`. An independent model tester then stopped a node with 4,000 unprepared `SELECT *` of 400 or 1,000
-columns, while its two peers were paused. Selected columns now count too.
+columns, while its two peers were paused. So did 4,000 batches of one `IF NOT EXISTS` on 1,000 columns, with one peer paused, because each builds its own result metadata.
+Selected columns and that metadata now count too.
 
 **Rejected.** Sharing the column data of JSON plans: the operations and syntax trees would still need a limit.
 
 **Tests.** `PlanMemoryTest`.
 
 **Cost.** A request with an estimate above 8 KiB can be `Overloaded`. A `512m` node runs one of the largest batches at a time, also of kinds that it
-survived before, such as 990 distinct conditional statements. Planning such a JSON batch still occupies an event loop for a second or more.
+survived before, such as 990 distinct conditional statements. With 128 concurrent text batches of 100 rows and 22 columns, it refused 486 of 1,034, and 0.2.0 none.
+Planning such a JSON batch still occupies an event loop for a second or more.

@@ -42,14 +42,28 @@ final class PlanSizes {
         };
     }
 
+    /** Returns the size of the result metadata that each execution of a conditional {@code BATCH} message builds. */
+    static long estimateResultMetadataBytes(int columnCount) {
+        return BYTES_PER_PLAN_COLUMN * columnCount;
+    }
+
+    /** The conditions of a batch share one list of result columns. */
+    private static int countResultColumns(BatchStatement batch, Schema schema) {
+        return batch.statements().stream()
+                .filter(write -> write.condition() != null)
+                .mapToInt(write -> countTableColumns(write, schema))
+                .max()
+                .orElse(0);
+    }
+
     private static long countPlanColumns(Statement syntax, Schema schema) {
         return switch (syntax) {
-            // The conditions of a batch share one list of result columns.
             case BatchStatement batch ->
                 batch.statements().stream()
-                        .filter(WriteStatement.InsertJson.class::isInstance)
-                        .mapToLong(write -> countTableColumns(write, schema))
-                        .sum();
+                                .filter(WriteStatement.InsertJson.class::isInstance)
+                                .mapToLong(write -> countTableColumns(write, schema))
+                                .sum()
+                        + countResultColumns(batch, schema);
             case WriteStatement write
             when write instanceof WriteStatement.InsertJson
                     || write.condition() instanceof WriteStatement.Condition.Existence ->

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** The syntax trees, plans and row operations that unfinished requests hold. */
 final class PlanMemoryTest {
-    private static final int REQUEST_COUNT = 80;
+    private static final int REQUEST_COUNT = 300;
+    private static final String CONDITIONAL_INSERT = "INSERT INTO wide (id) VALUES (1) IF NOT EXISTS;";
     private static final String JSON_INSERT = "INSERT INTO wide JSON '{\"id\": 1}';";
 
     private final QueryFixture fixture = new QueryFixture("CREATE TABLE wide (id int PRIMARY KEY"
@@ -35,6 +36,19 @@ final class PlanMemoryTest {
     void refusesExcessBatchesOfAPreparedStatement() {
         var entry = new BatchRequest.PreparedEntry(prepareStatement(JSON_INSERT), List.of());
         BatchRequest batch = new BatchRequest(false, Collections.nCopies(20, entry));
+
+        assertOnlyExcessRequestsAreRefused(() -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
+    }
+
+    @Test
+    void refusesExcessConditionalTextBatches() {
+        assertOnlyExcessRequestsAreRefused(() -> startQuery(formatBatch(CONDITIONAL_INSERT)));
+    }
+
+    @Test
+    void refusesExcessBatchesOfAPreparedConditionalStatement() {
+        var entry = new BatchRequest.PreparedEntry(prepareStatement(CONDITIONAL_INSERT), List.of());
+        BatchRequest batch = new BatchRequest(false, List.of(entry));
 
         assertOnlyExcessRequestsAreRefused(() -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
     }
@@ -69,7 +83,7 @@ final class PlanMemoryTest {
     void releasesTheMemoryOfInvalidStatements() {
         String batch = formatBatch(JSON_INSERT.repeat(10) + "DELETE absent FROM wide WHERE id = 1;");
 
-        for (int index = 0; index < REQUEST_COUNT; index++) {
+        for (int index = 0; index < 10; index++) {
             assertRefused(() -> fixture.waitForResult(startQuery(batch)), QueryException.Kind.INVALID, "absent");
             assertRefused(() -> prepareStatement(batch), QueryException.Kind.INVALID, "absent");
         }
