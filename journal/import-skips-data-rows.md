@@ -14,7 +14,7 @@ A title that names two columns and all keys, and has lines below it, refuses the
 skipped only if the first line has it too. With `--columns`, each skipped line is reported.
 
 Another model tester (CQL) showed that a first file was still skipped if it had only the key, another separator or no header. `TitleCheck` now
-tries each separator, and parses the titles as rows.
+tries each separator, and parses the titles as rows. Its first version missed rows that had both another separator and no header.
 
 Rows with only text in at most half of their fields are still skipped, as is a single key. No rule can tell them from titles: a spreadsheet saves
 the title `Depots` and a row with the key `Depots` as the same line. Refusing both would refuse every title above a text key.

@@ -16,7 +16,8 @@ record TitleCheck(CsvHeader header, TableLayout table, ValueParser parser) {
         CsvHeader.SEPARATORS.stream()
                 .filter(separator -> separator != header.separator())
                 .forEach(separator -> checkNoHeader(sample, separator));
-        checkNoRows(sample);
+        checkNoRows(sample, header.separator());
+        CsvHeader.SEPARATORS.forEach(separator -> checkNoRows(sample, separator));
     }
 
     /** One name alone may be a real title, so a row must follow it. */
@@ -37,15 +38,17 @@ record TitleCheck(CsvHeader header, TableLayout table, ValueParser parser) {
         }
     }
 
-    /** A title can be one year or date, or text in a few fields. */
-    private void checkNoRows(String sample) {
+    /** A title can be one year or date, or text in a few fields. It can also contain another separator once. */
+    private void checkNoRows(String sample, char separator) {
+        int minTextCount = separator == header.separator() ? 2 : 3;
         int typedRecordCount = 0;
-        for (CsvRecord record : readTitles(sample, header.separator())) {
+        for (CsvRecord record : readTitles(sample, separator)) {
             List<TableColumn> columns = listValueColumns(record, header);
             boolean isTyped = columns.stream().anyMatch(column -> !ValueTypes.isText(column.type()));
             typedRecordCount += isTyped ? 1 : 0;
             if (typedRecordCount > 1
-                    || (columns.size() > 1 && (isTyped || 2L * columns.size() > header.countMatches()))) {
+                    || (isTyped && columns.size() > 1)
+                    || (columns.size() >= minTextCount && 2L * columns.size() > header.countMatches())) {
                 throw new TransferException("line " + record.lineNumber()
                         + " looks like a row, but is above the header in line " + header.lineNumber()
                         + "; move the header above all rows, or remove the titles");

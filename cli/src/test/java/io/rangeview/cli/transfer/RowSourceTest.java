@@ -318,7 +318,8 @@ class RowSourceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id\n1\n", "id;weight\n1;2\n", "id,colour\n1,red\n", "1,a,2\n", "1,a\n", "1\n3\n"})
+    @ValueSource(
+            strings = {"id\n1\n", "id;weight\n1;2\n", "id,colour\n1,red\n", "1,a,2\n", "1;a;2\n", "1,a\n", "1\n3\n"})
     void refusesRowsAboveTheHeader(String firstFile) {
         assertThatThrownBy(() -> readRows(firstFile + "id,driver_name,weight\n2,a,3\n", FileFormat.CSV))
                 .isInstanceOf(TransferException.class)
