@@ -18,6 +18,8 @@ The first version took a timestamp over 15 minutes old for deliberate, and an at
 
 **Still open.** A link that lags by minutes without falling silent carries the same bytes as such retries.
 
+Removing the bound of 15 minutes at first lost the attempts whose fixed timestamp precedes their connection by over a minute. Another independent model tester (write order) found that, and either condition now suffices (`withheldAttemptExpiresAlthoughItsTimestampPrecedesItsConnection`).
+
 ## Test
 
 In `LateRequestDetectorTest`, `requestExpiresAfterMinutesInTheNetwork` and `retryWithAFixedTimestampExpiresOnlyInTheBacklogOfASilentConnection`.

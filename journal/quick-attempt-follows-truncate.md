@@ -13,6 +13,9 @@ A partition's hash is that of the table's name and the key, plus the table's id 
 A write times out if its client wrote the same values to the old table, with the same timestamp, or with a higher one that may have been issued later.
 No row returned in those cases, and new equal writes succeeded.
 
+Another independent model tester (write order) showed the same after `DROP` and `ADD` of a column, which keep the table's id. A retry that wrote a column which is now dropped counts too.
+That still failed for column ids from 59 on, which share one bit of a write's mask. For those, a drop since 2 s before the retry decides.
+
 **Still open.** The range may have evicted the retry, and the attempts of a statement with `now()` have different values.
 Timing out every write that an evicted write of its client may have overtaken before the truncation was built. It failed 16 of 8,102 first attempts of a
 bulk load during 10 truncations, against none of 19,132, and was not kept.

@@ -91,7 +91,8 @@ final class LateRequestDetector {
         long outageDelayMicros = ageMicros > ClusterClock.TOLERANCE_MICROS ? connectionDelayMicros : 0;
         // A retry with a fixed timestamp shows the same delay, but its connection has had heartbeats.
         boolean followsOutage = outageDelayMicros > ClientClock.MAX_SILENCE_MICROS
-                && outageDelayMicros <= connectionAgeMicros + MAX_DELAY_MICROS
+                && (outageDelayMicros <= connectionAgeMicros + MAX_DELAY_MICROS
+                        || Math.min(delayMicros, connectionAgeMicros) > ClientClock.MAX_SILENCE_MICROS)
                 && monotonicMicros - clientClock.getSilenceEndMicros() < BACKLOG_MICROS;
         return followsOutage
                 ? new Arrival(monotonicMicros, outageDelayMicros, outageDelayMicros)

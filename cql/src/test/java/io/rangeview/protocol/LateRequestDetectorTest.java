@@ -182,6 +182,14 @@ class LateRequestDetectorTest {
     }
 
     @Test
+    void withheldAttemptExpiresAlthoughItsTimestampPrecedesItsConnection() {
+        recordTicks(0, 300);
+        sendRequest(connection, 0, 0);
+
+        assertThat(sendRequest(connection, 260, 330)).isEqualTo(EXPIRED);
+    }
+
+    @Test
     void requestExpiresAfterTwentyMinutesInTheNetwork() {
         recordTicks(300, 1300);
 

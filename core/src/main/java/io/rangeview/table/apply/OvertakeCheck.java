@@ -13,6 +13,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Column;
 import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
@@ -168,7 +169,7 @@ final class OvertakeCheck {
         }
     }
 
-    /** @throws RequestException if another attempt of the write may have been applied before its table was truncated or dropped */
+    /** @throws RequestException if another attempt of the write may have been applied before its table was truncated or dropped, or a column was dropped */
     void checkReplacedTables() {
         if (overtake != null
                 && !kind.isBatchPart()
@@ -180,14 +181,51 @@ final class OvertakeCheck {
 
     /** The Java driver's later attempt has a higher timestamp. So has an earlier write of a faster clock at the same address. */
     private boolean mayBeAttemptOnReplacedTable(RecentWrite other) {
-        return PartitionHashes.isOfReplacedTable(other.partitionHash(), table.getTable(), incoming.partitionHash())
-                && other.isApplied()
+        return other.isApplied()
                 && other.valueHash() == incoming.valueHash()
+                && (PartitionHashes.isOfReplacedTable(other.partitionHash(), table.getTable(), incoming.partitionHash())
+                        || hasWrittenReplacedColumn(other))
                 && other.proposalMicros() > incoming.proposalMicros() - MAX_RETRY_AGE_MICROS
                 && other.rows().stream()
                         .anyMatch(row -> incoming.rows().stream().anyMatch(row::mayShareRowWith))
                 && (other.timestampMicros() == incoming.timestampMicros()
                         || (!keepsTimestamp && (write.timestamp().issueTime().isDelayed() || isIssuedLater(other))));
+    }
+
+    /** Returns whether {@code other} wrote a column of this partition that is now dropped, and this write has another in its place. */
+    private boolean hasWrittenReplacedColumn(RecentWrite other) {
+        if (other.partitionHash() != incoming.partitionHash()) {
+            return false;
+        }
+        long otherMask = computeWrittenCells(other);
+        long ownMask = computeWrittenCells(incoming);
+        if ((ownMask & otherMask & RowAccess.OTHER_COLUMNS_BIT) != 0
+                && hasReplacedUnmaskedColumnSince(other.proposalMicros())) {
+            return true;
+        }
+        if ((ownMask & ~otherMask) == 0) {
+            return false;
+        }
+        long existingMask = table.getTable().getColumns().stream()
+                .mapToLong(column -> RowAccess.getColumnBit(column.id()))
+                .reduce(RowAccess.LIVENESS_BIT | RowAccess.OTHER_COLUMNS_BIT, (left, right) -> left | right);
+        return (otherMask & ~existingMask) != 0;
+    }
+
+    /** The columns that share {@link RowAccess#OTHER_COLUMNS_BIT} can be told apart only by the time of their drop. */
+    private boolean hasReplacedUnmaskedColumnSince(long startMicros) {
+        long startMillis = TimeUnit.MICROSECONDS.toMillis(startMicros - ClusterClock.TOLERANCE_MICROS);
+        return table.getTable().droppedColumns().entrySet().stream().anyMatch(drop -> {
+            Column successor = drop.getValue().droppedAtMillis() < startMillis
+                    ? null
+                    : table.getTable().findColumn(drop.getKey());
+            return successor != null && RowAccess.getColumnBit(successor.id()) == RowAccess.OTHER_COLUMNS_BIT;
+        });
+    }
+
+    private static long computeWrittenCells(RecentWrite recentWrite) {
+        return recentWrite.rows().stream().mapToLong(RowAccess::writtenMask).reduce(0, (left, right) -> left | right)
+                & RowAccess.ALL_CELLS;
     }
 
     /** Returns the parts that a list removal or index write must wait for, as conditions do, because they cannot be refused after it. */

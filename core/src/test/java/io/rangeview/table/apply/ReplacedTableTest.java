@@ -13,6 +13,7 @@ import io.rangeview.request.RequestException.Kind;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.changelog.WriteId;
@@ -32,6 +33,7 @@ final class ReplacedTableTest {
     private final ExtendedRange range = new ExtendedRange();
     private Table table = TestRange.TABLE;
     private long resendHash;
+    private int depotColumnId = DEPOT;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -109,9 +111,38 @@ final class ReplacedTableTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70})
+    void firstAttemptTimesOutAfterTheColumnOfItsRetryWasDroppedAndAdded(int earlierDropCount) {
+        for (int index = 0; index < earlierDropCount; index++) {
+            replaceColumn();
+        }
+        applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, update(1, depotColumnId, "north"));
+        replaceColumn();
+        RowOperation replannedUpdate = update(1, depotColumnId, "north");
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, replannedUpdate))
+                .isEqualTo(Kind.TIMEOUT);
+        assertThat(applyWrite(WriteKind.PLAIN, LATER_TIMESTAMP, replannedUpdate))
+                .isNull();
+    }
+
+    private void replaceColumn() {
+        Column oldColumn = table.findColumn(depotColumnId);
+        depotColumnId = table.nextColumnId();
+        setTable(table.withDroppedColumn(oldColumn, range.getNowMicros() / 1000));
+        List<Column> columns = table.getColumns();
+        columns.add(new Column(depotColumnId, oldColumn.name(), oldColumn.type(), oldColumn.kind(), false));
+        setTable(table.withColumns(columns));
+    }
+
     private void replaceTable(String newName) {
+        setTable(table.withId(table.id() + 2).withName(table.keyspace(), newName));
+    }
+
+    private void setTable(Table newTable) {
         range.advanceTime(Duration.ofMillis(100));
-        table = table.withId(table.id() + 2).withName(table.keyspace(), newName);
+        table = newTable;
         Schema schema = range.range.state.getSchema().getSchema().withTables(List.of(table));
         range.range.apply(Command.encodeSetSchema(range.getNowMicros(), new RangeSchema(schema)));
     }
