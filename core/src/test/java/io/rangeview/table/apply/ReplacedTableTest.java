@@ -150,7 +150,12 @@ final class ReplacedTableTest {
     /** Returns the kind of the write's failure, or null. */
     private Kind applyWrite(WriteKind kind, WriteTimestamp timestamp, RowOperation operation) {
         PartitionWrite write = new PartitionWrite(
-                        table.id(), TestRange.PLANNED_VERSION, TestRange.ROUTE, List.of(operation), timestamp, true)
+                        table.id(),
+                        range.range.state.getSchema().getSchema().version(),
+                        TestRange.ROUTE,
+                        List.of(operation),
+                        timestamp,
+                        true)
                 .withBatchRank(kind == WriteKind.PLAIN ? null : BatchRank.createInitial(timestamp, table.id(), 0));
         WriteId id = new WriteId(2, range.createWriteId().sequence(), 0, resendHash);
         RequestException failure =
