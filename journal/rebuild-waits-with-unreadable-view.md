@@ -9,8 +9,11 @@
 **Fix.** On a one-node cluster, `RebuildSpaceCheck` fails the job before it clears a segment, unless the store's growth, a compaction and the reserve fit. The growth is less than a large view's size, because compactions
 drop old rows meanwhile. The copy of cleared segments then pauses only at 64 MiB. With more nodes the other replicas serve, so a rebuild still waits.
 
-**Tests.** `JobDiskSpaceTest.aSoleReplicaStartsOnlyARebuildThatItCanFinish`, `FreeDiskBytesTest.estimatesAnOverwriteFromTheRowsAndLargeCellsOfItsKeys`.
+**Failed attempt.** The first estimate limited the growth of blob files to 30%. An independent model tester (recovery) showed that an accepted rebuild of 400 MiB then paused with 240 MiB free at its start:
+the collector rewrites a file only if it fits in half of the free space. The limit now adds twice the largest file.
+
+**Tests.** `JobDiskSpaceTest.aSoleReplicaStartsOnlyARebuildThatItCanFinish`, `FreeDiskBytesTest.estimatesAnOverwriteFromTheRowsAndLargeCellsOfItsKeys` and `limitsALargeOverwriteToItsGarbageAndTheSpaceToCollectOneFile`.
 
 **Cost.** One flush before such a rebuild. The estimate can refuse one that would have fitted, for example if its large cells would share their old records.
 
-**What remains.** Other writes can take the space after the check. A sole node's `repair` has no such check, and reserves nothing for a compaction.
+**What remains.** Other writes can take the space after the check. A sole node's `repair` has no such check, and reserves nothing for a compaction. `JobDiskSpaceTest` has an expected failure for each.

@@ -133,6 +133,13 @@ final class BlobFiles implements AutoCloseable {
         return filesByNumber.values().stream().mapToLong(BlobFile::byteCount).sum();
     }
 
+    long getMaxFileBytes() {
+        return filesByNumber.values().stream()
+                .mapToLong(BlobFile::byteCount)
+                .max()
+                .orElse(0);
+    }
+
     Epoch pinEpoch() {
         while (true) {
             Epoch epoch = currentEpoch.repeatPin();

@@ -187,9 +187,11 @@ public final class BlobStore implements AutoCloseable {
     /** See {@link io.rangeview.storage.Store#estimateOverwriteBytes}. */
     public long estimateOverwriteBytes(byte[] start, byte[] end) {
         refreshStatistics();
-        double garbageFraction =
-                Math.min(database.estimateFraction(Family.LARGE_CELLS, start, end), MAX_GARBAGE_FRACTION);
-        return database.estimateOverwriteBytes(start, end) + (long) (garbageFraction * blobBytes);
+        long overwrittenBytes = (long) (database.estimateFraction(Family.LARGE_CELLS, start, end) * blobBytes);
+        // The collector rewrites a file only if its live records fit in half of the free space.
+        long maxFileBytes = Math.max(targetFileBytes, files.getMaxFileBytes());
+        long maxGrowthBytes = (long) (MAX_GARBAGE_FRACTION * blobBytes) + 2 * maxFileBytes;
+        return database.estimateOverwriteBytes(start, end) + Math.min(overwrittenBytes, maxGrowthBytes);
     }
 
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */

@@ -14,6 +14,8 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.repair.DriftInjector;
+import io.rangeview.repair.DriftKind;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Store;
@@ -127,15 +129,8 @@ final class JobDiskSpaceTest {
 
     @Test
     void aSoleReplicaStartsOnlyARebuildThatItCanFinish() {
-        var soleCluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE, DRIVER_VIEW));
+        ScriptedCluster soleCluster = startSoleNode();
         Machine machine = soleCluster.getMachine(0);
-        machine.allowJobFailures();
-        for (int id = 0; id < ROW_COUNT; id++) {
-            soleCluster.write(
-                    Shipments.TABLE,
-                    List.of(Values.encodeInt(id)),
-                    List.of(ShipmentCluster.createUpsert(0, 1, 100_000)));
-        }
         var store = machine.getDisk().getViewStore();
         store.setCompactionBytes(10 << 20);
         setUnreservedBytes(machine, 5 << 20);
@@ -151,6 +146,62 @@ final class JobDiskSpaceTest {
             setUnreservedBytes(machine, (25 << 20) - writtenBytes);
         });
         assertThat(rebuildView(soleCluster).state()).isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[view read at the reserve]")
+    void aSoleReplicaStaysReadableIfItsRepairDoesNotFit() {
+        ScriptedCluster soleCluster = startSoleNode();
+        Machine machine = soleCluster.getMachine(0);
+        soleCluster.runFor(Duration.ofSeconds(5));
+        soleCluster.allowDrift();
+        DriftInjector.injectDrift(
+                machine.getDisk().getBaseStore(),
+                machine.getDisk().getViewStore(),
+                machine.getMetadata(),
+                DRIVER_VIEW,
+                DriftKind.MISSING,
+                1);
+        setUnreservedBytes(machine, -1);
+
+        assertViewStaysReadable(soleCluster, JobKind.REPAIR);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[view read at the reserve]")
+    void aSoleReplicaStaysReadableIfOtherWritesTakeTheSpaceOfItsRebuild() {
+        ScriptedCluster soleCluster = startSoleNode();
+        Machine machine = soleCluster.getMachine(0);
+        soleCluster.runFor(Duration.ofSeconds(5));
+        var store = machine.getDisk().getViewStore();
+        long initialBytes = store.getWrittenBytes();
+        store.setWriteListener(
+                _ -> setUnreservedBytes(machine, store.getWrittenBytes() - initialBytes > 100_000 ? -1 : 1 << 30));
+
+        assertViewStaysReadable(soleCluster, JobKind.REBUILD);
+    }
+
+    private static void assertViewStaysReadable(ScriptedCluster soleCluster, JobKind kind) {
+        var command = new MetadataCommand.StartJob(new JobSpecification(kind, DRIVER_VIEW.id(), 0, 0, false));
+        soleCluster.callNode(0, node -> node.getMetadataService().submit(command));
+        soleCluster.runFor(Duration.ofMinutes(1));
+
+        var scan = soleCluster.startScan(0, DRIVER_VIEW);
+        soleCluster.runFor(Duration.ofSeconds(15));
+        assertThat(scan).as("view read at the reserve").isCompleted();
+    }
+
+    private static ScriptedCluster startSoleNode() {
+        var soleCluster = new ScriptedCluster(1, Duration.ofDays(1), List.of(Shipments.TABLE, DRIVER_VIEW));
+        Machine machine = soleCluster.getMachine(0);
+        machine.allowJobFailures();
+        for (int id = 0; id < ROW_COUNT; id++) {
+            soleCluster.write(
+                    Shipments.TABLE,
+                    List.of(Values.encodeInt(id)),
+                    List.of(ShipmentCluster.createUpsert(0, 1, 100_000)));
+        }
+        return soleCluster;
     }
 
     private Job restoreBelowTheCompactionReserve(long unreservedBytes) {

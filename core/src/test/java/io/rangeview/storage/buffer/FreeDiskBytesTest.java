@@ -78,8 +78,19 @@ final class FreeDiskBytesTest {
         writeTable(Family.LARGE_CELLS, 1);
         store.flush();
         assertThat(store.estimateOverwriteBytes(new byte[] {1}, new byte[] {2}) - rowBytes)
-                .isBetween(TABLE_BYTES / 4, TABLE_BYTES / 2);
+                .isBetween(TABLE_BYTES * 9 / 10, TABLE_BYTES * 11 / 10);
         assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {4})).isZero();
+    }
+
+    @Test
+    void limitsALargeOverwriteToItsGarbageAndTheSpaceToCollectOneFile() {
+        for (int tableId = 3; tableId < 43; tableId++) {
+            writeTable(Family.LARGE_CELLS, tableId);
+            store.flush();
+        }
+
+        assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {43}) - 2 * BUFFER_BYTES)
+                .isBetween(11 * TABLE_BYTES, 13 * TABLE_BYTES);
     }
 
     private void writeTable(Family family, int tableId) {
