@@ -1,22 +1,16 @@
-# The Raft log of a replica without rows filled the disk
+# The Raft log of a replica that waits for a snapshot fills the disk
 
 **Found by** two independent model testers (salvage, operator tools).
 
 **How it showed.** A node returned with 170 MiB free, received the 455 MB of log that its peers had kept while it copied snapshots, and exited. After an incomplete salvage, the log grew with every write.
 
-**Cause.** A restoring member appends entries and applies none. Only applied entries were released, and one group holds back the segments of all.
+**Cause.** A restoring member appends entries and applies none. Only applied entries are released, and one group holds back the segments of all.
 
-**Fix.** When the log grows and under 64 MiB are free beside the reserve, `LogReleaser` asks the other replicas for their verified indexes. Only intact ones answer. The member releases the committed entries that both have
-applied and that all members have synced. It still appends and votes. The released index stays while a snapshot runs, which would otherwise be outdated on arrival.
+**Not fixed.** A full disk stops one node and loses nothing.
 
-**Rejected designs.**
+**Failed attempt.** Near the reserve, the member released the entries that both other replicas had verified. That [lost its membership](trimmed-log-loses-membership.md), and was removed.
+It also could not help while a second replica was down or lacked rows, because the log is then the second copy.
 
-- Dropping appends at the reserve: the node's serving ranges still extend the log, and leaders keep four times as many entries for a responsive follower.
-- Releasing regardless of space: the old rows, also those in `set-aside-base-N`, can catch up from the log without a source.
-- Using ordinary chain reports: an idle range sends none.
+**Rejected design.** Dropping appends at the reserve: the node's serving ranges still extend the log, and leaders keep four times as many entries for a responsive follower.
 
-**Tests.** `RangeSalvageTest.theLogOfAnOmittedRangeIsTrimmed`, `anOmittedRangeWithATrimmedLogRestartsAndFetchesItsRows` and `omittedRangesKeepTheEntriesThatOnlyOneReplicaHasApplied`.
-
-**Cost.** Two more kinds of chain report. Released entries have two copies, as they would after the node's exit, and the replica then needs a snapshot.
-
-**What remains.** While another replica is down or lacks rows too, the log is the second copy, and grows. Trimmed segments stay as spares up to the log's target size.
+**Test.** `RangeSalvageTest.theLogOfAnOmittedRangeIsTrimmed`, expected to fail.

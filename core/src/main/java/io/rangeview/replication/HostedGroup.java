@@ -37,7 +37,6 @@ final class HostedGroup implements RaftGroup {
     private final QuorumWait quorumWait;
     private long appliedIndex;
     private long durableIndex;
-    private long releasedUnappliedIndex;
     private long announcedTerm;
     private boolean isScheduled;
     private @Nullable PendingResend pendingResend;
@@ -185,23 +184,13 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
-    public void releaseUnappliedEntries(long index) {
-        releasedUnappliedIndex = index;
-    }
-
-    @Override
     public void restoreFromSnapshot(AppliedPosition position) {
         if (isOpen) {
             node.compactTo(log.getBaseIndex());
             node.restoreFromSnapshot(position);
             appliedIndex = position.index();
             durableIndex = position.index();
-            releasedUnappliedIndex = 0;
             notifier.handleRestore();
-            if (position.index() < node.getBaseIndex()) {
-                // The node has ignored the position, and with it the membership.
-                notifier.requireSnapshot(node.getBaseIndex());
-            }
             maintainLog();
             scheduleFlush();
         }
@@ -300,10 +289,7 @@ final class HostedGroup implements RaftGroup {
     /** Releases the entries that are no longer needed, and learns which ones the log has deleted. */
     void maintainLog() {
         log.pinEntries(node.computePinnedIndex());
-        long unappliedIndex =
-                Math.min(releasedUnappliedIndex, Math.min(node.getCommitIndex(), node.getReplicatedIndex()));
-        log.releaseEntries(
-                Math.min(Math.max(durableIndex, unappliedIndex), node.getDurableIndex()), node.getReplicatedIndex());
+        log.releaseEntries(Math.min(durableIndex, node.getDurableIndex()), node.getReplicatedIndex());
         node.compactTo(log.getBaseIndex());
         if (appliedIndex < Math.min(node.getBaseIndex(), node.getFirstCachedIndex() - 1)) {
             notifier.requireSnapshot(node.getBaseIndex());

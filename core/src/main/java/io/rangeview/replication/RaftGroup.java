@@ -72,12 +72,6 @@ public interface RaftGroup {
     void setDurableIndex(long index);
 
     /**
-     * Lets the committed entries up to {@code index} leave the disk although they are not applied, as far as all members have synced them. It
-     * holds until {@link #restoreFromSnapshot}.
-     */
-    void releaseUnappliedEntries(long index);
-
-    /**
      * Reports that the state machine now durably holds {@code position}. Later log entries stay if the log matches
      * {@code position}. The term, the vote and acknowledged entries are never taken back.
      */

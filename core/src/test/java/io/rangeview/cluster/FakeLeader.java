@@ -120,11 +120,6 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
-    public void releaseUnappliedEntries(long index) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
     public void setDurableIndex(long index) {
         throw new UnsupportedOperationException();
     }

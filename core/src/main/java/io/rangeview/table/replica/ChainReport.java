@@ -38,11 +38,7 @@ record ChainReport(
         /** The sender cannot apply the entry at the index. The chain is unused. */
         APPLY_FAILURE,
         /** Relays a pending report of the sender's {@link DriftReporter}, with its id as the chain. The epoch and index are unused. */
-        DRIFT,
-        /** Asks for a {@link #VERIFIED_INDEX}; see {@link LogReleaser}. The index and chain are unused. */
-        VERIFIED_INDEX_QUERY,
-        /** The sender's rows are intact, and another voter has confirmed them at the index. The chain is unused. */
-        VERIFIED_INDEX
+        DRIFT
     }
 
     ChainReport(

@@ -61,7 +61,6 @@ public final class RangeMember implements StateMachine {
     private final RaftGroup group;
     private @Nullable BaseReplica replica;
     private @Nullable SnapshotReceiver receiver;
-    private @Nullable LogReleaser logReleaser;
     private boolean isClosed;
     private long servingStartNanos;
 
@@ -79,6 +78,9 @@ public final class RangeMember implements StateMachine {
 
     /** The next snapshot starts only above this much free space, also after a self-check. It is 0 unless one was abandoned for space. */
     private long requiredFreeBytes;
+
+    /** From this time on, a snapshot starts below {@link #requiredFreeBytes} too, because the range may have shrunk. */
+    private long spaceProbeNanos;
 
     /** The {@link DriftMarks}. */
     private Set<Integer> driftedTableIds;
@@ -192,8 +194,13 @@ public final class RangeMember implements StateMachine {
         return requiredFreeBytes;
     }
 
-    void setRequiredFreeBytes(long byteCount) {
+    void setRequiredFreeBytes(long byteCount, long probeDelayNanos) {
         requiredFreeBytes = byteCount;
+        spaceProbeNanos = environment.runtime().getNowNanos() + probeDelayNanos;
+    }
+
+    boolean isSpaceProbeDue() {
+        return environment.runtime().getNowNanos() - spaceProbeNanos >= 0;
     }
 
     int getEpoch() {
@@ -261,21 +268,6 @@ public final class RangeMember implements StateMachine {
         }
     }
 
-    /** Answers the {@link LogReleaser} of {@code nodeId}, unless this replica's rows are in doubt. */
-    void sendVerifiedIndex(long nodeId) {
-        if (replica != null && !isSuspect && driftedTableIds.isEmpty() && !replica.isDamaged()) {
-            var report = ChainReport.createIndexReport(
-                    ChainReport.Kind.VERIFIED_INDEX, this, replica.getVerifier().getVerifiedIndex());
-            environment.transport().send(nodeId, Channel.CHAIN, report);
-        }
-    }
-
-    void handleVerifiedIndex(long nodeId, long index) {
-        if (logReleaser != null) {
-            logReleaser.handleVerifiedIndex(nodeId, index);
-        }
-    }
-
     void handleDrift(String cause) {
         LOGGER.warn("Range {}: this replica has drifted and will be replaced: {}", keyspace.range(), cause);
         environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
@@ -296,9 +288,6 @@ public final class RangeMember implements StateMachine {
     }
 
     void handleTick() {
-        if (logReleaser != null && receiver != null) {
-            logReleaser.queryPeersIfDue(!receiver.needsTransfer() && !receiver.isAwaitingSpace());
-        }
         if (replica != null) {
             replica.handleTick();
         }
@@ -484,7 +473,6 @@ public final class RangeMember implements StateMachine {
 
     private void startServing(RangeState state) {
         receiver = null;
-        logReleaser = null;
         servingStartNanos = environment.runtime().getNowNanos();
         replica = host.createReplica(this, state);
         group.setEligibleForLeadership(true);
@@ -496,7 +484,6 @@ public final class RangeMember implements StateMachine {
         requiredFreeBytes = isDrifted ? requiredFreeBytes : 0;
         fallbackPosition = isDrifted ? position : null;
         receiver = new SnapshotReceiver(environment, host.getStore(), this, position, base, isDrifted);
-        logReleaser = new LogReleaser(environment, host.getRaftHost().getRaftLog(), this);
         group.setEligibleForLeadership(false);
     }
 

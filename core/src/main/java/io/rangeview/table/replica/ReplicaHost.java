@@ -348,14 +348,6 @@ public final class ReplicaHost {
             member.getApplyFailures().recordFailure(senderId, report.index());
             return;
         }
-        if (report.kind() == ChainReport.Kind.VERIFIED_INDEX_QUERY) {
-            member.sendVerifiedIndex(senderId);
-            return;
-        }
-        if (report.kind() == ChainReport.Kind.VERIFIED_INDEX) {
-            member.handleVerifiedIndex(senderId, report.index());
-            return;
-        }
         if (report.kind() != ChainReport.Kind.PIN) {
             member.handleAppliedIndex(senderId, report.index());
         }

@@ -1,5 +1,7 @@
 package io.rangeview.table.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.flow.MaintenancePriority;
@@ -18,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +42,10 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+    private static final long MIN_PROBE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A transfer that did not fit is repeated without more space only after this multiple of its duration. */
+    private static final int PROBE_DELAY_FACTOR = 4;
 
     private final ReplicaEnvironment environment;
     private final Store store;
@@ -61,6 +69,7 @@ final class SnapshotReceiver {
     /** The size of the chunks of the current transfer. */
     private long receivedBytes;
 
+    private long firstChunkNanos;
     private @Nullable IncomingTransfer transfer;
 
     /** That of the latest transfer. */
@@ -154,12 +163,11 @@ final class SnapshotReceiver {
                         writer.requiresStaging(),
                         measureFreeBytes()),
                 held -> {
+                    long requiredBytes = member.isSpaceProbeDue() ? 0 : member.getRequiredFreeBytes();
                     long compactionBytes = held.hasState()
-                            ? environment
-                                    .snapshotReservations()
-                                    .computeCompactionBytes(member.getRequiredFreeBytes() / 2)
+                            ? environment.snapshotReservations().computeCompactionBytes(requiredBytes / 2)
                             : 0;
-                    reservation = held.freeBytes() > member.getRequiredFreeBytes() + compactionBytes
+                    reservation = held.freeBytes() > requiredBytes + compactionBytes
                             ? environment.snapshotReservations().openReservation(member.getRequiredFreeBytes() > 0)
                             : null;
                     if (reservation == null) {
@@ -261,7 +269,8 @@ final class SnapshotReceiver {
     }
 
     private void installSnapshot(SnapshotWriter writer, RangeState state, SnapshotChunk.Mode mode) {
-        runOnWorker(() -> CheckedRead.run(writer::installNextPart), result -> {
+        LongConsumer installationListener = requireNonNull(reservation)::releaseBytes;
+        runOnWorker(() -> CheckedRead.run(() -> writer.installNextPart(installationListener)), result -> {
             SnapshotWriter.Step step = result.value();
             if (step == null) {
                 LOGGER.warn(
@@ -329,6 +338,9 @@ final class SnapshotReceiver {
                 closeTransfer();
             }
             IncomingTransfer chunkTransfer = transfer;
+            if (receivedBytes == 0) {
+                firstChunkNanos = environment.runtime().getNowNanos();
+            }
             receivedBytes += chunk.countBytes();
             long ownBytes = receivedBytes;
             runOnWorker(() -> storeChunk(chunk), stored -> {
@@ -341,7 +353,9 @@ final class SnapshotReceiver {
                                     "Range {}: the snapshot waits for free disk space of twice its size, beside that for a compaction",
                                     member.getKeyspace().range());
                         }
-                        member.setRequiredFreeBytes(2 * ownBytes);
+                        long transferNanos = environment.runtime().getNowNanos() - firstChunkNanos;
+                        member.setRequiredFreeBytes(
+                                2 * ownBytes, Math.max(MIN_PROBE_DELAY_NANOS, PROBE_DELAY_FACTOR * transferNanos));
                         postponeTransfer();
                         // The store frees the staged chunks only after their deletion is flushed.
                         member.handleFlushRequired();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Divides a node's free disk space among the incoming snapshots of all shards. An installation writes the staged rows again and
  * cannot pause, so each staged chunk reserves its size until it is installed. Thread-safe.
  *
- * <p>Replaced rows stay until a compaction, so consecutive snapshots count as one job for the compaction's reserve.
+ * <p>Replaced rows stay until a compaction, so consecutive snapshots count as one job for the compaction's reserve. A waiting
+ * snapshot keeps the job active, because each new job could take a further part of that reserve.
  */
 public final class SnapshotReservations {
     private static final long JOB_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -22,7 +23,6 @@ public final class SnapshotReservations {
     private final Store store;
     private final LongSupplier freeBytesSupplier;
     private final List<Reservation> reservations = new ArrayList<>();
-    private volatile long latestFreeBytes = Long.MAX_VALUE;
     private long jobInstalledBytes;
     private long jobActivityNanos;
 
@@ -58,10 +58,6 @@ public final class SnapshotReservations {
         return Math.max(0, Math.min(jobCompactionBytes, maxBytes) - Store.DISK_RESERVE_BYTES / 2);
     }
 
-    long getLatestFreeBytes() {
-        return latestFreeBytes;
-    }
-
     /**
      * Returns the reservation of a new transfer. Retries after a lack of space could displace each other without end, so the result
      * is null if {@code isRetry} and another retry is running.
@@ -75,9 +71,7 @@ public final class SnapshotReservations {
     }
 
     private long sampleFreeBytes() {
-        long freeBytes = Math.max(0, freeBytesSupplier.getAsLong());
-        latestFreeBytes = freeBytes;
-        return freeBytes;
+        return Math.max(0, freeBytesSupplier.getAsLong());
     }
 
     private synchronized long sumBytes(Predicate<Reservation> filter) {

@@ -23,6 +23,7 @@ import io.rangeview.transport.transfer.ChunkSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -133,9 +134,10 @@ final class SnapshotWriter {
     /**
      * Checks the next old rows, installs the next staged chunk, or checks the next rows of a resumed transfer.
      *
+     * @param installationListener gets the size of a staged chunk once the store counts it as a pending write
      * @throws DriftException if those do not match their digests; the next transfer then starts from nothing
      */
-    Step installNextPart() {
+    Step installNextPart(LongConsumer installationListener) {
         if (pendingState != null) {
             return checkNextRows(pendingState);
         }
@@ -147,6 +149,7 @@ final class SnapshotWriter {
             return new Step(0, 0, true);
         }
         nextInstalledSequence = staged.sequence() + 1;
+        installationListener.accept(staged.chunk().countBytes());
         return new Step(staged.chunk().countBytes(), staged.chunk().rows().size(), false);
     }
 

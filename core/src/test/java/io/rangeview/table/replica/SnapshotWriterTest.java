@@ -48,7 +48,7 @@ final class SnapshotWriterTest {
         var marker = new StoredRange(0, oldState.getPosition(), null);
         var writer = new SnapshotWriter(store, TestRange.KEYSPACE, marker, isDrifted);
         readChunks(source, isIncremental ? base : null).forEach(writer::storeChunk);
-        while (!writer.installNextPart().isLast()) {
+        while (!writer.installNextPart(_ -> {}).isLast()) {
             assertThat(crashedStores).hasSizeLessThan(1_000);
         }
 
@@ -215,7 +215,7 @@ final class SnapshotWriterTest {
     }
 
     private static void installSnapshot(SnapshotWriter writer) {
-        for (int stepCount = 0; !writer.installNextPart().isLast(); stepCount++) {
+        for (int stepCount = 0; !writer.installNextPart(_ -> {}).isLast(); stepCount++) {
             assertThat(stepCount).isLessThan(1_000);
         }
     }

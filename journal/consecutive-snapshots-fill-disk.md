@@ -1,0 +1,13 @@
+# A repair of many small replicas filled the disk
+
+**Found by** two independent model testers (recovery, disk space).
+
+**How it showed.** A node with 140 to 200 MiB free had 32 drifted replicas of 5 MiB. During `repair`, a compaction filled its disk, and it exited.
+
+**Cause.** `Reservation.releaseBytes` had no caller. So each snapshot reserved compaction space only for its own size, and the installed part of a snapshot counted twice.
+
+**Fix.** `SnapshotWriter` reports each installed chunk. A waiting snapshot deliberately keeps the total from expiring: a new total would take a further part of the compaction's space.
+
+**Test.** `RepairDiskSpaceTest.consecutiveSnapshotsReserveTheCompactionSpaceOfTheirTotalSize`.
+
+**Cost.** Without room for a compaction, the remaining replicas wait for space, even if they would have fitted.
