@@ -350,8 +350,15 @@ public final class ClusterDatabase implements Database {
         if (baseTable == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
         }
+        ShardCoordinator coordinator = getCoordinator(range);
         return new ReferenceResolver(
-                        getCoordinator(range), this::startRead, referenceMemory, layout, baseTable, request)
+                        coordinator.getEnvironment().runtime().loop(),
+                        coordinator.getSelector()::chooseNode,
+                        this::startRead,
+                        referenceMemory,
+                        layout,
+                        baseTable,
+                        request)
                 .readRows();
     }
 

@@ -59,6 +59,11 @@ final class ReferenceMemory {
         return waiter.future();
     }
 
+    /** Counts bytes that have already arrived, even beyond the limit. */
+    synchronized void addBytes(long valueBytes) {
+        reservedBytes += valueBytes;
+    }
+
     synchronized void releaseBytes(long valueBytes) {
         reservedBytes -= valueBytes;
         while (!waiters.isEmpty() && tryReserveBytes(waiters.getFirst().valueBytes())) {

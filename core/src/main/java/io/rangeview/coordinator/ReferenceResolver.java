@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,8 @@ final class ReferenceResolver {
     /** Current rows can be of any size. Those after the first share this, and one above its share is read again in the next round. */
     private static final int MAX_CURRENT_ROW_BYTES = 4 << 20;
 
-    private final ShardCoordinator coordinator;
+    private final EventLoop loop;
+    private final NodeSelector nodeSelector;
     private final RangeReader rangeReader;
     private final ReferenceMemory memory;
     private final ReadRequest request;
@@ -57,16 +60,24 @@ final class ReferenceResolver {
         CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request);
     }
 
+    /** See {@link ReplicaSelector#chooseNode}. */
+    @FunctionalInterface
+    interface NodeSelector {
+        long chooseNode(int range, Set<Long> chosenNodeIds);
+    }
+
     private record PendingCell(ReferencingRow row, ReferencedCell cell) {}
 
     ReferenceResolver(
-            ShardCoordinator coordinator,
+            EventLoop loop,
+            NodeSelector nodeSelector,
             RangeReader rangeReader,
             ReferenceMemory memory,
             RangeLayout layout,
             Table baseTable,
             ReadRequest request) {
-        this.coordinator = coordinator;
+        this.loop = loop;
+        this.nodeSelector = nodeSelector;
         this.rangeReader = rangeReader;
         this.memory = memory;
         this.layout = layout;
@@ -92,43 +103,42 @@ final class ReferenceResolver {
     private CompletableFuture<@Nullable ReadResult> handleViewResult(ReadResult viewResult, int viewRowLimit) {
         if (viewResult.hasBaseReferences()) {
             return CompletableFuture.completedFuture(viewResult)
-                    .thenComposeAsync(result -> reserveAndResolveRows(result, viewRowLimit), getLoop());
+                    .thenComposeAsync(result -> reserveAndResolveRows(result, viewRowLimit), loop);
         }
         // In step 3, the view may have lost its references meanwhile. Such a result has no keys at which to truncate
         // it.
         return viewResult.rowCount() > request.rowLimit() ? readRows() : CompletableFuture.completedFuture(viewResult);
     }
 
-    private EventLoop getLoop() {
-        return coordinator.getEnvironment().runtime().loop();
-    }
-
     private CompletableFuture<@Nullable ReadResult> reserveAndResolveRows(ReadResult viewResult, int viewRowLimit) {
         ReferencingResult result = new ReferencingResult(baseTable, request, viewResult);
         long valueBytes = result.getRows().stream()
-                .flatMap(row -> row.getCells().stream())
-                .mapToLong(cell -> cell.cell().getValueLength())
+                .mapToLong(ReferenceResolver::countValueBytes)
                 .sum();
         if (memory.tryReserveBytes(valueBytes)) {
             return resolveRows(result, viewResult, viewRowLimit, valueBytes);
         }
         // Decoded rows take several times the size of viewResult, so a waiting read does not keep them.
-        return memory.awaitReservation(valueBytes, viewResult.rows().length, getLoop())
+        return memory.awaitReservation(valueBytes, viewResult.rows().length, loop)
                 .thenComposeAsync(
                         _ -> resolveRows(
                                 new ReferencingResult(baseTable, request, viewResult),
                                 viewResult,
                                 viewRowLimit,
                                 valueBytes),
-                        getLoop());
+                        loop);
     }
 
     private CompletableFuture<@Nullable ReadResult> resolveRows(
             ReferencingResult result, ReadResult viewResult, int viewRowLimit, long reservedBytes) {
         boolean endsAtRowLimit = viewResult.rowCount() == viewRowLimit && viewResult.remainingKeys() != null;
-        return fetchValues(result, request.withSnapshots(request.retention(), viewResult.snapshotIds()))
-                .thenCompose(_ -> readCurrentRows(result))
-                .whenComplete((_, _) -> memory.releaseBytes(reservedBytes))
+        AtomicLong heldBytes = new AtomicLong(reservedBytes);
+        // fetchValues runs in a stage, so that the bytes are also released if it throws.
+        return CompletableFuture.completedFuture(result)
+                .thenCompose(
+                        _ -> fetchValues(result, request.withSnapshots(request.retention(), viewResult.snapshotIds())))
+                .thenCompose(_ -> readCurrentRows(result, heldBytes))
+                .whenComplete((_, _) -> memory.releaseBytes(heldBytes.get()))
                 .thenCompose(_ -> {
                     ReadResult resolvedResult = result.buildResult();
                     boolean needsMoreRows = endsAtRowLimit
@@ -145,7 +155,7 @@ final class ReferenceResolver {
         Map<Long, List<PendingCell>> cellsByNodeId = new LinkedHashMap<>();
         for (ReferencingRow row : result.getRows()) {
             for (ReferencedCell cell : row.getCells()) {
-                long nodeId = coordinator.getSelector().chooseNode(getBaseRange(row), cellsByNodeId.keySet());
+                long nodeId = nodeSelector.chooseNode(getBaseRange(row), cellsByNodeId.keySet());
                 cellsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(new PendingCell(row, cell));
             }
         }
@@ -165,7 +175,7 @@ final class ReferenceResolver {
                 });
     }
 
-    private CompletableFuture<Void> readCurrentRows(ReferencingResult result) {
+    private CompletableFuture<Void> readCurrentRows(ReferencingResult result, AtomicLong heldBytes) {
         List<ReferencingRow> rows = result.listUnresolvedRows(MAX_CURRENT_ROW_READS);
         if (rows.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -175,16 +185,16 @@ final class ReferenceResolver {
         CompletableFuture<?>[] reads = new CompletableFuture<?>[rows.size()];
         for (int index = 0; index < reads.length; index++) {
             ReadRequest viewRead = result.createCurrentRowRead(rows.get(index));
-            reads[index] =
-                    readCurrentRow(rows.get(index), index == 0 ? viewRead : viewRead.withMaxResultBytes(shareBytes));
+            reads[index] = readCurrentRow(
+                    rows.get(index), index == 0 ? viewRead : viewRead.withMaxResultBytes(shareBytes), heldBytes);
         }
         return CompletableFuture.allOf(reads)
                 .thenCompose(_ -> rows.getFirst().isResolved()
-                        ? readCurrentRows(result)
+                        ? readCurrentRows(result, heldBytes)
                         : CompletableFuture.completedFuture(null));
     }
 
-    private CompletableFuture<Void> readCurrentRow(ReferencingRow row, ReadRequest viewRead) {
+    private CompletableFuture<Void> readCurrentRow(ReferencingRow row, ReadRequest viewRead, AtomicLong heldBytes) {
         return sendRequest(
                 row,
                 new RangeRequest.CurrentRowRead(baseTable.id(), viewRead, row.getBaseKey(), row.getCells()),
@@ -195,6 +205,9 @@ final class ReferenceResolver {
                             row.setValue(row.getCells().get(index), values.get(index));
                         }
                     } else if (reply.remainingKeys() == null) {
+                        long addedBytes = Math.max(0, reply.rows().length - countValueBytes(row));
+                        memory.addBytes(addedBytes);
+                        heldBytes.addAndGet(addedBytes);
                         row.setCurrentRow(reply);
                     }
                 });
@@ -204,7 +217,13 @@ final class ReferenceResolver {
             ReferencingRow row, RangeRequest baseRequest, Consumer<ReadResult> replyHandler) {
         return rangeReader
                 .startRead(getBaseRange(row), baseRequest)
-                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), getLoop());
+                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), loop);
+    }
+
+    private static long countValueBytes(ReferencingRow row) {
+        return row.getCells().stream()
+                .mapToLong(cell -> cell.cell().getValueLength())
+                .sum();
     }
 
     private int getBaseRange(ReferencingRow row) {
