@@ -69,6 +69,7 @@ final class ClientSession {
     private final ResponseWriter responses;
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
+    private final PlanMemoryQueue planMemoryQueue;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
@@ -97,6 +98,8 @@ final class ClientSession {
         this.responses = responses;
         this.usage = usage;
         this.readWindow = readWindow;
+        this.planMemoryQueue =
+                new PlanMemoryQueue(channel, server.planQueueCapacityBytes(), server.statements()::canPrecedeWrites);
     }
 
     String getClientAddress() {
@@ -180,7 +183,9 @@ final class ClientSession {
     }
 
     private void dispatchStatement(FrameHeader header, Message request, ClientState arrivalClient, long arrivalNanos) {
-        server.statements().dispatchRequest(request, arrivalClient).whenComplete((result, failure) -> {
+        CompletableFuture<?> outcome = planMemoryQueue.submitRequest(
+                request, header.bodyLength(), () -> server.statements().dispatchRequest(request, arrivalClient));
+        outcome.whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
                 finishStatement(header, request, arrivalNanos, result, failure);
             } else {

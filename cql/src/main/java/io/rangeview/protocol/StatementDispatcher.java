@@ -72,6 +72,14 @@ final class StatementDispatcher {
         return request instanceof Prepare;
     }
 
+    /** Returns whether {@code request} may start before earlier writes. {@code USE} must, because a request gets its keyspace on arrival. */
+    boolean canPrecedeWrites(Message request) {
+        return isReadOnly(request)
+                || (request instanceof StatementRequest statement
+                        && statement.text != null
+                        && StatementParser.isUseStatement(statement.text));
+    }
+
     /** Logs a finished request if it was slow or denied. */
     void logRequest(Message request, ClientState client, long durationNanos, @Nullable Throwable failure) {
         if (slowRequestLog.isSlow(durationNanos)) {

@@ -36,6 +36,7 @@ record BatchBinder(
         Set<WritePlan> countedPlans = new HashSet<>();
         int columnCount = 0;
         for (BatchRequest.Entry entry : batch.entries()) {
+            reservation.recordProgress(writes.size(), batch.entries().size());
             if (entry instanceof BatchRequest.TextEntry textEntry) {
                 textLength += textEntry.text().length();
                 QueryLimits.checkLimit(

@@ -1,59 +1,153 @@
 package io.rangeview.query;
 
 import io.rangeview.query.api.QueryException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
 
 /**
  * Bounds the heap that the syntax trees, plans and row operations of unfinished requests take together. That can be over a thousand
- * times the size of those requests. Thread-safe.
+ * times the size of those requests. A refused request can wait for a {@link Grant}, and start again with it. Thread-safe.
  */
-final class PlanMemory {
+public final class PlanMemory {
     /** Requests up to this size are never refused. The coordinator's limit of unfinished requests bounds their sum. */
     private static final long UNCOUNTED_BYTES = 8 << 10;
 
     private final long maxBytes;
-    private final AtomicLong totalBytes = new AtomicLong();
+    private final ScopedValue<Grant> currentGrant = ScopedValue.newInstance();
+    private final SequencedSet<Grant> pendingGrants = new LinkedHashSet<>();
+    private long totalBytes;
 
-    PlanMemory(long maxBytes) {
+    public PlanMemory(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
+    /** The refusal of a request that has had no effect. */
+    public static final class ExhaustedException extends QueryException {
+        private static final long serialVersionUID = 1;
+
+        private final transient PlanMemory memory;
+        private final long requiredBytes;
+
+        private ExhaustedException(PlanMemory memory, long requiredBytes) {
+            super(
+                    Kind.OVERLOADED,
+                    "the node has reached its limit of " + memory.maxBytes
+                            + " bytes for unfinished batches and large statements");
+            this.memory = memory;
+            this.requiredBytes = requiredBytes;
+        }
+
+        /** Runs {@code listener} on any thread once the request's bytes are reserved. Grants are served in FIFO order. */
+        public Grant requestGrant(Runnable listener) {
+            Grant grant = memory.new Grant(requiredBytes, listener);
+            synchronized (memory) {
+                memory.pendingGrants.add(grant);
+            }
+            memory.releaseAndGrantBytes(0);
+            return grant;
+        }
+    }
+
+    /** Bytes that are reserved for the next attempt of a refused request. */
+    public final class Grant {
+        private final long requiredBytes;
+        private final Runnable listener;
+        private long unusedBytes;
+
+        private Grant(long requiredBytes, Runnable listener) {
+            this.requiredBytes = requiredBytes;
+            this.listener = listener;
+        }
+
+        /** Runs {@code attempt}, whose reservations use the granted bytes first, and releases the remainder. */
+        public <T> T runAttempt(Supplier<T> attempt) {
+            try {
+                return ScopedValue.where(currentGrant, this).call(attempt::get);
+            } finally {
+                releaseBytes();
+            }
+        }
+
+        /** Also cancels a pending grant. */
+        public void releaseBytes() {
+            long byteCount;
+            synchronized (PlanMemory.this) {
+                pendingGrants.remove(this);
+                byteCount = unusedBytes;
+                unusedBytes = 0;
+            }
+            releaseAndGrantBytes(byteCount);
+        }
+    }
+
     /** The bytes of one request. Calls must not overlap. */
-    final class Reservation {
+    public final class Reservation {
         private long estimatedBytes;
         private long countedBytes;
+        private double extrapolationFactor = 1;
 
-        /**
-         * Counts bytes that are about to be allocated, or refuses the request. It counts as at most three quarters of the limit, so
-         * that the largest request can run, beside smaller ones.
-         */
-        void addBytes(long byteCount) {
+        /** Records that the next bytes belong to statement {@code index} of a batch, so that a grant can cover the whole batch. */
+        void recordProgress(int index, int statementCount) {
+            extrapolationFactor = statementCount / (index + 1.0);
+        }
+
+        /** Counts bytes that are about to be allocated, or throws {@link ExhaustedException}. */
+        public void addBytes(long byteCount) {
             estimatedBytes += byteCount;
-            long addedBytes = Math.clamp(estimatedBytes - UNCOUNTED_BYTES, 0, maxBytes / 4 * 3) - countedBytes;
-            if (addedBytes == 0) {
-                return;
-            }
-            long earlierBytes =
-                    totalBytes.getAndUpdate(bytes -> bytes + addedBytes <= maxBytes ? bytes + addedBytes : bytes);
-            if (earlierBytes + addedBytes > maxBytes) {
-                throw new QueryException(
-                        QueryException.Kind.OVERLOADED,
-                        "the node has reached its limit of " + maxBytes
-                                + " bytes for unfinished batches and large statements");
+            long addedBytes = computeCountedBytes(estimatedBytes) - countedBytes;
+            if (addedBytes > 0 && !tryReserveBytes(addedBytes, countedBytes > 0)) {
+                throw new ExhaustedException(
+                        PlanMemory.this, computeCountedBytes(Math.round(estimatedBytes * extrapolationFactor)));
             }
             countedBytes += addedBytes;
         }
 
-        void releaseBytes() {
+        public void releaseBytes() {
             if (countedBytes > 0) {
-                totalBytes.addAndGet(-countedBytes);
+                releaseAndGrantBytes(countedBytes);
             }
             countedBytes = 0;
             estimatedBytes = 0;
         }
     }
 
-    Reservation createReservation() {
+    public Reservation createReservation() {
         return new Reservation();
+    }
+
+    /** A request counts as at most three quarters of the limit, so that the largest one can run, beside smaller ones. */
+    private long computeCountedBytes(long estimatedBytes) {
+        return Math.clamp(estimatedBytes - UNCOUNTED_BYTES, 0, maxBytes / 4 * 3);
+    }
+
+    private synchronized boolean tryReserveBytes(long byteCount, boolean isAdmitted) {
+        Grant grant = currentGrant.isBound() ? currentGrant.get() : null;
+        long grantedBytes = grant == null ? 0 : Math.min(byteCount, grant.unusedBytes);
+        boolean mustQueue = grant == null && !isAdmitted && !pendingGrants.isEmpty();
+        if (mustQueue || totalBytes + byteCount - grantedBytes > maxBytes) {
+            return false;
+        }
+        totalBytes += byteCount - grantedBytes;
+        if (grant != null) {
+            grant.unusedBytes -= grantedBytes;
+        }
+        return true;
+    }
+
+    private void releaseAndGrantBytes(long byteCount) {
+        List<Runnable> listeners = new ArrayList<>();
+        synchronized (this) {
+            totalBytes -= byteCount;
+            while (!pendingGrants.isEmpty() && totalBytes + pendingGrants.getFirst().requiredBytes <= maxBytes) {
+                Grant grant = pendingGrants.removeFirst();
+                grant.unusedBytes = grant.requiredBytes;
+                totalBytes += grant.requiredBytes;
+                listeners.add(grant.listener);
+            }
+        }
+        listeners.forEach(Runnable::run);
     }
 }

@@ -7,9 +7,12 @@ import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,6 +80,53 @@ final class PlanMemoryTest {
                 .toList();
 
         assertThat(requests).allMatch(request -> fixture.waitForResult(request) instanceof QueryResult.Empty);
+    }
+
+    @Test
+    void grantCoversAllStatementsOfARefusedBatch() {
+        var entry = new BatchRequest.PreparedEntry(prepareStatement(JSON_INSERT), List.of());
+        BatchRequest batch = new BatchRequest(false, Collections.nCopies(20, entry));
+        Supplier<CompletableFuture<QueryResult>> attempt =
+                () -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client);
+        AtomicInteger grantCount = new AtomicInteger();
+        List<PlanMemory.Grant> grants = new ArrayList<>();
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            CompletableFuture<QueryResult> request = attempt.get();
+            if (request.isCompletedExceptionally()) {
+                grants.add(((PlanMemory.ExhaustedException) request.exceptionNow())
+                        .requestGrant(grantCount::incrementAndGet));
+            }
+        }
+        assertThat(grantCount).hasValue(0);
+
+        fixture.database.runPendingTasks();
+
+        assertThat(grantCount).hasPositiveValue().hasValue(REQUEST_COUNT - grants.size());
+        List<CompletableFuture<QueryResult>> requests = grants.stream()
+                .limit(grantCount.get())
+                .map(grant -> grant.runAttempt(attempt))
+                .toList();
+        assertThat(requests).allMatch(request -> fixture.waitForResult(request) instanceof QueryResult.Empty);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[all statements were planned in one event loop task]")
+    void yieldsTheEventLoopWhilePlanningALargeJsonBatch() {
+        List<Runnable> workerTasks = new ArrayList<>();
+        QueryProcessor deferringProcessor =
+                new QueryProcessor(fixture.database, List.of(), true, fixture, 2 << 20, workerTasks::add);
+        // The error of the last statement shows that the planner has reached it.
+        String batch = formatBatch(JSON_INSERT.repeat(500) + "DELETE absent FROM wide WHERE id = 1;");
+
+        CompletableFuture<QueryResult> request =
+                deferringProcessor.executeQuery(batch, QueryOptions.DEFAULT, fixture.client);
+
+        if (request.isDone()) {
+            assertRefused(() -> fixture.waitForResult(request), QueryException.Kind.INVALID, "absent");
+        }
+        assertThat(request.isDone())
+                .as("all statements were planned in one event loop task")
+                .isFalse();
     }
 
     @Test

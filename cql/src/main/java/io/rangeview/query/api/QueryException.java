@@ -5,7 +5,7 @@ import static io.rangeview.query.api.QueryException.createInvalid;
 import io.rangeview.cluster.role.RoleSnapshot;
 
 /** A statement that did not succeed. The message is for the client. It has no stack trace. */
-public sealed class QueryException extends RuntimeException {
+public class QueryException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final int MAX_MESSAGE_LENGTH = 2000;
 

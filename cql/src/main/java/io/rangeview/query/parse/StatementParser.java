@@ -53,13 +53,22 @@ public final class StatementParser {
 
     /** Returns whether {@code text} changes nothing, which its first token decides. It need not be valid. */
     public static boolean isReadOnly(String text) {
-        CqlLexer lexer = new CqlLexer(
-                new StatementCharStream(text.substring(0, Math.min(text.length(), QueryLimits.MAX_STATEMENT_LENGTH))));
-        lexer.removeErrorListeners();
-        return switch (lexer.nextToken().getType()) {
+        return switch (readFirstTokenType(text)) {
             case CqlLexer.SELECT, CqlLexer.DESC, CqlLexer.DESCRIBE, CqlLexer.LIST -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether {@code text} starts with {@code USE}. It need not be valid. */
+    public static boolean isUseStatement(String text) {
+        return readFirstTokenType(text) == CqlLexer.USE;
+    }
+
+    private static int readFirstTokenType(String text) {
+        CqlLexer lexer = new CqlLexer(
+                new StatementCharStream(text.substring(0, Math.min(text.length(), QueryLimits.MAX_STATEMENT_LENGTH))));
+        lexer.removeErrorListeners();
+        return lexer.nextToken().getType();
     }
 
     private static Statement buildStatement(ParseTree tree, ExpressionBuilder expressions) {
