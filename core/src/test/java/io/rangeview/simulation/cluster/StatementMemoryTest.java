@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +88,41 @@ final class StatementMemoryTest {
 
         assertThat(replyBytes.getSum()).as("bytes fetched for unfinished reads").isBetween(1L, 3L * queueBytes);
         assertThat(reads).allMatch(read -> cluster.waitFor(read).rowCount() == rowCount);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[reads that discarded fetched rows without a refusal]")
+    void excessReadsOfBucketsWaitOrAreRefused() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 16, 1 << 20, ShipmentCluster.LARGE_LOG_OPTIONS);
+        Machine coordinator = cluster.getMachine(0);
+        Table view = Shipments.withBuckets(Shipments.withReferences(DRIVER_VIEW), 16);
+        cluster.createView(view);
+        for (int id = 0; id < 60; id++) {
+            cluster.waitFor(cluster.startWrite(coordinator, id, List.of(createUpsert(0, 1, 10_000))));
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(view, List.of(Values.encodeInt(1))));
+        ReadRequest request = ModelRow.createRequest(view, 0, keys, false, 20, false);
+        int expectedRowCount =
+                cluster.readPage(view, keys, false, request.rowLimit()).rowCount();
+        assertThat(expectedRowCount).isGreaterThan(10);
+
+        List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+        for (int index = 0; index < 64; index++) {
+            reads.add(cluster.call(coordinator, node -> node.getDatabase().read(request)));
+        }
+        cluster.waitUntil("all reads end", () -> reads.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(reads)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .allMatch(read -> read.exceptionNow() instanceof RequestException failure
+                        && failure.getKind() == RequestException.Kind.OVERLOADED);
+        assertThat(reads.stream()
+                        .filter(read ->
+                                !read.isCompletedExceptionally() && read.join().rowCount() < expectedRowCount / 2)
+                        .count())
+                .as("reads that discarded fetched rows without a refusal")
+                .isZero();
     }
 
     @Test
