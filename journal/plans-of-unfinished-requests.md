@@ -26,5 +26,5 @@ Selected columns and that metadata now count too.
 **Tests.** `PlanMemoryTest`.
 
 **Cost.** A request with an estimate above 8 KiB can be `Overloaded`. A `512m` node runs one of the largest batches at a time, also of kinds that it
-survived before, such as 990 distinct conditional statements. With 128 concurrent text batches of 100 rows and 22 columns, it refused 486 of 1,034, and 0.2.0 none.
+survived before, such as 990 distinct conditional statements. It also refused ordinary batches, so [requests now wait](ordinary-batches-refused-for-plan-memory.md) first.
 Planning such a JSON batch still occupies an event loop for a second or more.

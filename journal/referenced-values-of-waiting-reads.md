@@ -16,4 +16,4 @@ encoded view rows. The node then survived the same load.
 **Test.** `StatementMemoryTest.readsOfReferencesWaitForMemoryWhileRepliesAreLost`.
 
 **Cost.** Beyond a sixth of the heap, at most 64 MiB a shard, a read of over 8 KiB of values waits, and is `Overloaded` after 1.5 s. The current rows
-that replace changed values count only with the size of the old values.
+that replace changed values count with their new size only [once they arrive](reference-memory-accounting.md).
