@@ -11,3 +11,6 @@
 **Test.** `RepairDiskSpaceTest.consecutiveSnapshotsReserveTheCompactionSpaceOfTheirTotalSize`.
 
 **Cost.** Without room for a compaction, the remaining replicas wait for space, even if they would have fitted.
+
+**What remains.** Any flush can start a compaction, and nothing postpones one that does not fit. With 220 MiB free, a node exited although 29 of 32 snapshots waited; the exit freed 221 MiB, presumably a compaction's unfinished output.
+`FreeDiskBytesTest.postponesACompactionWhoseOutputDoesNotFit` is expected to fail. See the [rejected design](small-jobs-below-compaction-reserve.md).

@@ -10,6 +10,7 @@ import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
+import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +29,7 @@ final class FreeDiskBytesTest {
     private final FlushPacer pacer = new FlushPacer();
     private final SplittableRandom random = new SplittableRandom(1);
     private Cache cache;
+    private BlobStore blobStore;
     private BufferedStore store;
 
     @BeforeEach
@@ -35,7 +37,7 @@ final class FreeDiskBytesTest {
         cache = new LRUCache(1 << 20);
         var role = RocksOptions.Role.VIEW;
         var database = new RocksStore(directory, new RocksOptions(role, cache, pacer, BUFFER_BYTES));
-        var blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, BUFFER_BYTES), () -> FREE_BYTES);
+        blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, BUFFER_BYTES), () -> FREE_BYTES);
         store = new BufferedStore(blobStore, new RowCache(0), new IntervalCache(0), BUFFER_BYTES, "flush");
         writeTable(Family.ROWS, 1);
         writeTable(Family.ROWS, 2);
@@ -91,6 +93,26 @@ final class FreeDiskBytesTest {
 
         assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {43}) - 2 * BUFFER_BYTES)
                 .isBetween(11 * TABLE_BYTES, 13 * TABLE_BYTES);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[bytes of the uncompacted files]")
+    void postponesACompactionWhoseOutputDoesNotFit() throws InterruptedException {
+        int flushCount = 20;
+        long flushedBytes = flushCount * TABLE_BYTES;
+        store.setExternalPendingBytes(() -> FREE_BYTES - TABLE_BYTES / 2);
+
+        for (int index = 0; index < flushCount; index++) {
+            writeTable(Family.ROWS, 1);
+            store.flush();
+        }
+        blobStore.refreshStatistics();
+        for (int pollCount = 0; pollCount < 600 && store.getDiskBytes() > flushedBytes; pollCount++) {
+            Thread.sleep(100);
+            blobStore.refreshStatistics();
+        }
+
+        assertThat(store.getDiskBytes()).as("bytes of the uncompacted files").isGreaterThan(flushedBytes);
     }
 
     private void writeTable(Family family, int tableId) {

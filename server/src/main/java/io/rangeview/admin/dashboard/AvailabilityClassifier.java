@@ -100,6 +100,14 @@ final class AvailabilityClassifier {
         if (damagedCount > 0) {
             effect.add("Requests can fail in " + formatQuantity(damagedCount, "range") + " with damaged rows.");
         }
+        long restoringCount = status.ranges().stream()
+                .filter(range -> !range.restoringReplicas().isEmpty()
+                        && 2 * range.readyReplicaCount() <= range.replicas().size())
+                .count();
+        if (restoringCount > 0) {
+            effect.add("Requests can fail in " + formatQuantity(restoringCount, "range")
+                    + " until a replica is restored.");
+        }
         if (!buildingViews.isEmpty()) {
             effect.add("Reads of " + joinViews(buildingViews)
                     + " are refused until the build ends. Everything else answers.");

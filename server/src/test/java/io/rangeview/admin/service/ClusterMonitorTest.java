@@ -173,6 +173,18 @@ class ClusterMonitorTest {
         assertThat(refreshAfter(1000).availability().headline()).isEqualTo("Outage: damaged rows");
     }
 
+    @Test
+    void reportsARangeWhoseMajorityIncludesARestoringReplica() {
+        node.setStatus(2, false, 1, List.of(0, 1));
+        assertThat(refreshAfter(1000).availability().effect()).isEqualTo("All tables and views are available.");
+
+        node.statuses.remove(3L);
+
+        assertThat(refreshAfter(1000).availability())
+                .isEqualTo(new Availability(
+                        Level.DEGRADED, "1 node down", "Requests can fail in 1 range until a replica is restored."));
+    }
+
     private Dashboard refreshAfter(long delayMillis) {
         nowMillis += delayMillis;
         return monitor.getDashboard().join();
