@@ -170,7 +170,6 @@ class CopiedWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "could restore removed elements")
     void firstCopyAddsAnElementBesideManyStoredOriginals() {
         List<Integer> pages = IntStream.range(0, 10_000).boxed().toList();
         fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += " + pages + " WHERE id = 1");
@@ -182,6 +181,21 @@ class CopiedWriteTest {
 
         assertThat((List<?>) fixture.selectValues("SELECT pages FROM loans").getFirst())
                 .hasSize(10_001);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pages -= [0]", "pages[0] = -1"})
+    void refusesACopyAfterARemovalAtTheTombstoneLimitUntilTheListIsDeleted(String removal) {
+        List<Integer> pages = IntStream.rangeClosed(0, 10_000).boxed().toList();
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += " + pages + " WHERE id = 1");
+        fixture.executeQuery(formatCopy(5, 9, pages));
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 20 SET " + removal + " WHERE id = 1");
+
+        fixture.assertInvalid(formatCopy(5, 9, pages), "could restore removed elements");
+
+        fixture.executeQuery("DELETE pages FROM loans USING TIMESTAMP 30 WHERE id = 1");
+        fixture.executeQuery(formatCopy(40, 50, List.of(7)));
+        assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(List.of(7));
     }
 
     private static String formatCopy(long writeMicros, long readMicros, List<Integer> pages) {

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * and an ordinal that counts the tombstones of equal elements.
  *
  * <p>One further tombstone, with an empty key, has the leader's time of the list's last prepend, removal or index write.
+ * Another, with a key of one byte, stands for all elements that were removed or replaced at {@link #MAX_TOMBSTONE_COUNT}.
  */
 final class CopyTombstones {
     /** Far below the limit of {@link ElementCountCheck}, so that these tombstones refuse no removal. */
     private static final int MAX_TOMBSTONE_COUNT = 10_000;
 
     private static final int ORDINAL_OFFSET = 2 * Long.BYTES;
+    private static final int OVERFLOW_KEY_LENGTH = 1;
 
     /** Twice the longest time between the read of a comparison and its replacement. */
     private static final long LAST_EDIT_LIFETIME_SECONDS = TimeUnit.HOURS.toSeconds(2);
@@ -37,7 +39,7 @@ final class CopyTombstones {
     private final NavigableMap<byte[], Integer> usedCounts = new TreeMap<>(Arrays::compareUnsigned);
 
     private @Nullable Stamp lastEdit;
-    private boolean mayLackTombstones;
+    private @Nullable Stamp overflowStamp;
 
     void loadTombstone(ElementStamps.Tombstone tombstone, long leaderTimeMicros) {
         if (tombstone.stamp().isExpired(leaderTimeMicros)) {
@@ -45,9 +47,10 @@ final class CopyTombstones {
         }
         if (tombstone.key().length == 0) {
             lastEdit = tombstone.stamp();
+        } else if (tombstone.key().length == OVERFLOW_KEY_LENGTH) {
+            overflowStamp = tombstone.stamp();
         } else {
             stamps.put(tombstone.key(), tombstone.stamp());
-            mayLackTombstones = stamps.size() >= MAX_TOMBSTONE_COUNT;
         }
     }
 
@@ -72,8 +75,20 @@ final class CopyTombstones {
         }
     }
 
-    /** Adds a tombstone for a copied element that is removed or replaced. */
-    void addTombstone(long elementMicros, byte[] value, WriteOrder order) {
+    /** Records that the element with {@code elementStamp} and {@code value} is removed or replaced. */
+    void recordRemoval(Stamp elementStamp, byte[] value, WriteOrder order) {
+        if (stamps.size() >= MAX_TOMBSTONE_COUNT) {
+            // This includes an original, which a copy may have matched without adding a tombstone.
+            Stamp removal = order.createTombstoneStamp();
+            Stamp latest = overflowStamp != null && overflowStamp.micros() > removal.micros() ? overflowStamp : removal;
+            overflowStamp =
+                    new Stamp(latest.micros(), latest.origin(), removal.expiresAtSeconds(), latest.isOfCurrentWrite());
+        } else if (StampOrigin.isCopy(elementStamp.origin())) {
+            addTombstone(elementStamp.micros(), value, order);
+        }
+    }
+
+    private void addTombstone(long elementMicros, byte[] value, WriteOrder order) {
         long hash = Hashes.hashBytes(value);
         var equalStamps =
                 stamps.subMap(createKey(elementMicros, hash, 0), createKey(elementMicros, hash, Integer.MAX_VALUE));
@@ -94,7 +109,7 @@ final class CopyTombstones {
      */
     boolean takeTombstone(byte[] value, WriteOrder order) {
         Stamp stamp = stamps.isEmpty() ? null : stamps.get(takeNextKey(value, order));
-        if (stamp == null && mayLackTombstones && order.readMicros() != RowOperation.REPLACEMENT_READ_TIME) {
+        if (stamp == null && overflowStamp != null && order.readMicros() != RowOperation.REPLACEMENT_READ_TIME) {
             throw new RequestException(
                     RequestException.Kind.INVALID,
                     "The copy could restore removed elements, because a list has reached the limit of "
@@ -117,12 +132,17 @@ final class CopyTombstones {
 
     void removeMatchingTombstones(Predicate<Stamp> isRemoved) {
         stamps.values().removeIf(isRemoved);
-        mayLackTombstones &= !stamps.isEmpty();
+        if (overflowStamp != null && isRemoved.test(overflowStamp)) {
+            overflowStamp = null;
+        }
     }
 
     void appendTombstones(List<ElementStamps.Tombstone> output) {
         if (lastEdit != null) {
             output.add(new ElementStamps.Tombstone(new byte[0], lastEdit));
+        }
+        if (overflowStamp != null) {
+            output.add(new ElementStamps.Tombstone(new byte[OVERFLOW_KEY_LENGTH], overflowStamp));
         }
         stamps.forEach((key, stamp) -> output.add(new ElementStamps.Tombstone(key, stamp)));
     }

@@ -379,11 +379,8 @@ final class ElementEditor {
                 // The map would keep the stored key, which may have other bytes, as 1.0 has for 1.00.
                 elements.remove(key);
             }
-            if (isList
-                    && stored != null
-                    && stored.value() != null
-                    && StampOrigin.isCopy(stored.stamp().origin())) {
-                copyTombstones.addTombstone(stored.stamp().micros(), stored.value(), order);
+            if (isList && stored != null && stored.value() != null) {
+                copyTombstones.recordRemoval(stored.stamp(), stored.value(), order);
             }
             elements.put(
                     key,
