@@ -144,24 +144,7 @@ final class CellUpdate {
 
     /** Splits wherever no list has runs with one write time on both sides. */
     private static List<List<Group>> splitGroups(List<Group> groups) {
-        Map<ListWrite, Integer> lastIndexes = new HashMap<>();
-        for (int index = 0; index < groups.size(); index++) {
-            if (groups.get(index).runIndex() != 0) {
-                lastIndexes.put(groups.get(index).getListWrite(), index);
-            }
-        }
-        List<List<Group>> parts = new ArrayList<>();
-        int firstIndex = 0;
-        int lastIndex = 0;
-        for (int index = 0; index < groups.size(); index++) {
-            lastIndex = Math.max(
-                    lastIndex, lastIndexes.getOrDefault(groups.get(index).getListWrite(), index));
-            if (index == lastIndex) {
-                parts.add(groups.subList(firstIndex, index + 1));
-                firstIndex = index + 1;
-            }
-        }
-        return parts;
+        return ListSplitter.splitBetweenKeys(groups, group -> group.runIndex() == 0 ? group : group.getListWrite());
     }
 
     /** Divides a list into runs of equal times. Each run is prepended, so the last comes first. */

@@ -9,14 +9,13 @@ import io.rangeview.query.api.QueryLimits;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +81,7 @@ final class CellWriter {
                 row.key(), statements, _ -> session.sendBatches(bindRow(row, row, readMicros), maxBatchSize));
     }
 
-    /** The server inserts an element after its stored predecessor only within one request, so the order is checked after several. */
+    /** The server inserts an element after its stored predecessor only within one request, so several need the stored row. */
     private CompletableFuture<?> copyRowWithLists(CellRow row, long readMicros) {
         WriteBatcher.Write write = createWrite(row, readMicros, QueryLimits.MAX_BATCH_STATEMENT_COUNT);
         int statementCount = write.statements().size();
@@ -91,36 +90,93 @@ final class CellWriter {
                         && write.countValueBytes() <= MAX_LIST_BATCH_BYTES)) {
             return batcher.addUnorderedWrite(write);
         }
-        CompletableFuture<?> completion = batcher.addUnorderedWrite(createWrite(row, readMicros, MAX_BATCH_SIZE));
         CellReader reader;
         try {
             // Only such a row needs the permission to read the table.
             reader = new CellReader(session, table);
         } catch (DriverException failure) {
-            return completion.thenRun(() -> {
-                throw new UnfixableRowException("the row is imported, but the order of its lists cannot be checked ("
-                        + FailureMessages.describeFailure(failure) + "); use compare for this row");
-            });
+            return batcher.addUnorderedWrite(createWrite(row, readMicros, MAX_BATCH_SIZE))
+                    .thenRun(() -> {
+                        throw new UnfixableRowException(
+                                "the row is imported, but the order of its lists cannot be checked ("
+                                        + FailureMessages.describeFailure(failure) + "); use compare for this row");
+                    });
         }
-        return completion
+        var splitWrite = new WriteBatcher.Write(
+                row.key(),
+                write.statements(),
+                _ -> reader.readRow(row.key())
+                        .thenApply(storedRow ->
+                                bindSplitRow(row, storedRow.orElse(new CellRow(row.key(), Map.of())), readMicros))
+                        .thenCompose(session::sendSeparateBatches));
+        return batcher.addUnorderedWrite(splitWrite)
                 .thenCompose(_ -> reader.readRow(row.key()))
                 .thenAccept(storedRow -> storedRow.ifPresent(stored -> checkListOrder(row, stored)));
     }
 
-    /** Ignores the elements that only one of the rows has. */
+    /** Returns the batches that write {@code row}. Each list has its own. */
+    private List<List<BoundStatement>> bindSplitRow(CellRow row, CellRow storedRow, long readMicros) {
+        Map<Integer, List<Cell>> otherColumns = new TreeMap<>(row.cells());
+        otherColumns.keySet().removeIf(this::isList);
+        List<List<BoundStatement>> batches = RetryingSession.mergeGroups(
+                bindRow(row, new CellRow(row.key(), otherColumns), readMicros), MAX_BATCH_SIZE);
+        for (int index : row.cells().keySet()) {
+            if (isList(index)) {
+                batches.addAll(bindSplitList(row, storedRow, index, readMicros));
+            }
+        }
+        return batches;
+    }
+
+    /**
+     * Returns the batches of one list, from its end to its start. A batch whose first element is missing also copies the nearest
+     * stored predecessor, after which the server inserts it.
+     */
+    private List<List<BoundStatement>> bindSplitList(CellRow row, CellRow storedRow, int columnIndex, long readMicros) {
+        long nowSeconds = Instant.now().getEpochSecond();
+        List<Cell> cells = row.getCells(columnIndex).stream()
+                .filter(cell -> !cell.isExpired(nowSeconds))
+                .toList();
+        BitSet storedIndexes = ListMatcher.findStoredIndexes(
+                listIdentities(columnIndex, cells), listIdentities(columnIndex, storedRow.getCells(columnIndex)));
+        Function<List<Cell>, List<List<BoundStatement>>> bindElements = elements ->
+                binder.bindCells(new CellRow(row.key(), Map.of(columnIndex, elements)), readMicros, nowSeconds);
+        List<List<BoundStatement>> batches = new ArrayList<>();
+        int endIndex = cells.size();
+        for (List<Cell> part :
+                ListSplitter.splitBetweenKeys(cells, Cell::writeMicros).reversed()) {
+            List<List<BoundStatement>> groups = bindElements.apply(part);
+            if (batches.isEmpty()) {
+                batches.addAll(groups);
+            } else if (groups.size() == 1
+                    && batches.getLast().size() + groups.getFirst().size() <= MAX_BATCH_SIZE) {
+                batches.getLast().addAll(groups.getFirst());
+            } else {
+                int storedIndex = storedIndexes.previousSetBit(endIndex);
+                if (storedIndex >= 0
+                        && storedIndex < endIndex
+                        && batches.getLast().size() < QueryLimits.MAX_BATCH_STATEMENT_COUNT) {
+                    bindElements.apply(List.of(cells.get(storedIndex))).forEach(batches.getLast()::addAll);
+                }
+                batches.addAll(groups);
+            }
+            endIndex -= part.size();
+        }
+        return batches;
+    }
+
+    /** The stored list can change between the read and the last request. */
     private void checkListOrder(CellRow row, CellRow storedRow) {
         for (int index : row.cells().keySet()) {
-            if (!isList(index)) {
-                continue;
-            }
-            Set<Cell> cells = new LinkedHashSet<>(listIdentities(index, row.getCells(index)));
-            Set<Cell> storedCells = new LinkedHashSet<>(listIdentities(index, storedRow.getCells(index)));
-            cells.retainAll(storedCells);
-            storedCells.retainAll(cells);
-            if (!List.copyOf(cells).equals(List.copyOf(storedCells))) {
+            if (isList(index)
+                    && !ListMatcher.hasSameOrder(
+                            listIdentities(index, row.getCells(index)),
+                            listIdentities(index, storedRow.getCells(index)))) {
                 throw new UnfixableRowException(
                         "column " + table.columns().get(index).name()
-                                + " is imported, but its elements are in another order than in the file; use compare --fix for this row");
+                                + " is imported, but its elements are in another order than in the file; use compare --fix for this row"
+                                + " or, if it has about " + QueryLimits.MAX_BATCH_STATEMENT_COUNT
+                                + " or more distinct expiries, " + RowFixer.LIST_ASSIGNMENT_ADVICE);
             }
         }
     }
@@ -152,8 +208,7 @@ final class CellWriter {
     }
 
     private List<Cell> subtractCells(int columnIndex, List<Cell> cells, List<Cell> storedCells) {
-        Map<Cell, Integer> storedCounts = new HashMap<>();
-        listIdentities(columnIndex, storedCells).forEach(identity -> storedCounts.merge(identity, 1, Integer::sum));
+        Map<Cell, Integer> storedCounts = ListMatcher.countCells(listIdentities(columnIndex, storedCells));
         List<Cell> identities = listIdentities(columnIndex, cells);
         List<Cell> missingCells = new ArrayList<>();
         for (int index = 0; index < cells.size(); index++) {

@@ -42,6 +42,10 @@ public record RetryingSession(CqlSession session, Duration retryTimeout) {
      * even one of more than {@code maxBatchSize} statements.
      */
     CompletableFuture<AsyncResultSet> sendBatches(List<List<BoundStatement>> groups, int maxBatchSize) {
+        return sendSeparateBatches(mergeGroups(groups, maxBatchSize));
+    }
+
+    static List<List<BoundStatement>> mergeGroups(List<List<BoundStatement>> groups, int maxBatchSize) {
         List<List<BoundStatement>> batches = new ArrayList<>();
         for (List<BoundStatement> group : groups) {
             if (batches.isEmpty() || batches.getLast().size() + group.size() > maxBatchSize) {
@@ -49,6 +53,10 @@ public record RetryingSession(CqlSession session, Duration retryTimeout) {
             }
             batches.getLast().addAll(group);
         }
+        return batches;
+    }
+
+    CompletableFuture<AsyncResultSet> sendSeparateBatches(List<List<BoundStatement>> batches) {
         CompletableFuture<AsyncResultSet> result = CompletableFuture.completedFuture(null);
         for (List<BoundStatement> batch : batches) {
             result = result.thenCompose(_ -> session.executeAsync(

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * separates its delete from its writes. A larger one sends the delete and the lists in its last batch.
  */
 final class RowFixer {
+    static final String LIST_ASSIGNMENT_ADVICE =
+            "assign the whole list in both tables with UPDATE, which gives its elements one TTL";
+
     /** The year 2000. An application with lower timestamps does not count microseconds, and could never overwrite a fix. */
     private static final long MIN_CLOCK_MICROS = 946_684_800_000_000L;
 
@@ -102,9 +105,8 @@ final class RowFixer {
             bindReplacement(difference, lists, nowSeconds).forEach(lastGroup::addAll);
         }
         if (lastGroup.size() > MAX_BATCH_SIZE) {
-            throw new UnfixableRowException(
-                    "its lists have more distinct expiries than fit in one batch of " + MAX_BATCH_SIZE
-                            + " statements; add missing elements with import --keep-writetime, or assign the lists in both tables");
+            throw new UnfixableRowException("its lists have more distinct expiries than fit in one batch of "
+                    + MAX_BATCH_SIZE + " statements; " + LIST_ASSIGNMENT_ADVICE);
         }
         if (!lastGroup.isEmpty()) {
             groups.add(lastGroup);

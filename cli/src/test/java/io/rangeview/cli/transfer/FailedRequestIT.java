@@ -206,20 +206,39 @@ class FailedRequestIT {
     }
 
     @Test
-    void importReportsAListThatSeveralRequestsHaveMisordered() {
-        assertThatThrownBy(() -> importAppends("loops", LONG_LIST_SIZE))
+    void importKeepsTheOrderOfAListThatTakesSeveralRequests() {
+        importAppends("loops", LONG_LIST_SIZE);
+
+        assertThat(readStops("loops")).isEqualTo(listIntegers(LONG_LIST_SIZE));
+    }
+
+    @Test
+    void importReportsALongListWhoseRepeatedElementHasAnotherIndex() {
+        assertThatThrownBy(() -> importAppends("detours", List.of(0, 0, -1), List.of(0, -1, 0), LONG_LIST_SIZE))
                 .hasCauseInstanceOf(UnfixableRowException.class)
-                .hasMessageContaining("another order");
+                .hasMessageContaining("another order")
+                .hasMessageContaining("assign the whole list");
     }
 
     /** Imports a list whose elements all have different write times into a row that has only the first. */
     private void importAppends(String tableName, int appendCount) {
+        importAppends(tableName, List.of(0), List.of(0), appendCount);
+    }
+
+    /** The first append is {@code storedValues} in the table, and {@code copiedValues} in the imported row. */
+    private void importAppends(
+            String tableName, List<Integer> storedValues, List<Integer> copiedValues, int appendCount) {
         session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, stops list<int>)");
-        session.execute("UPDATE k." + tableName + " USING TIMESTAMP 10 SET stops += [0] WHERE id = 1");
+        session.execute("UPDATE k." + tableName + " USING TIMESTAMP 10 SET stops += " + storedValues + " WHERE id = 1");
         TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
         List<Cell> cells = listIntegers(appendCount).stream()
-                .map(index ->
-                        new Cell(null, ByteBuffer.wrap(Values.encodeInt(index)), 10L + index, TimeColumns.NO_EXPIRY))
+                .flatMap(index -> (index == 0 ? copiedValues : List.of(index))
+                        .stream()
+                                .map(value -> new Cell(
+                                        null,
+                                        ByteBuffer.wrap(Values.encodeInt(value)),
+                                        10L + index,
+                                        TimeColumns.NO_EXPIRY)))
                 .toList();
         var target = new RetryingSession(session, ProcessCluster.TIMEOUT);
         new CellWriter(target, table, true, new WriteBatcher(target, 1))
