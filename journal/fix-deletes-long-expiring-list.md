@@ -14,4 +14,5 @@
 
 **Test.** `FailedRequestIT.fixRefusesAListWithMoreExpiriesThanABatchHasStatements`. `importsAListWithMoreExpiriesThanABatchHasStatements` covers the import.
 
-**Cost.** Such a list must be imported again, or assigned by the application.
+**Cost.** Such a list must be imported again, or assigned by the application. An import cannot reorder it, and the two commands first recommended each other.
+Both now name the assignment, after which a comparison of 10,500 misordered elements found no difference.

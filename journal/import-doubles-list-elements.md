@@ -19,7 +19,7 @@ They use the field that sets and maps have, so the row format is unchanged.
 **Rejected, and what remains.** A conditional write cannot have `USING TIMESTAMP`. A tombstone for every removed element would
 grow each list that serves as a queue.
 
-A list keeps at most 10,000, for 10 days, and a repeated import restored further elements. At that limit, apply now refuses a copy that would add an
+A list keeps at most 10,000, for 10 days, and a repeated import restored further elements. After a removal at that limit, apply now refuses a copy that would add an
 element, so the import names the row and exits 1. `compare --fix` replaces the list and its tombstones. Since stored rows can refuse a copy, `RowDependence` counts it.
 
 One tombstone also stood for all elements with its timestamp and value, so a later export could not add another. The key now has an ordinal, and each
