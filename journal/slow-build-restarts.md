@@ -17,4 +17,4 @@ Beyond twice the limit, pins still hold while the free disk space exceeds the si
 
 ## Cost
 
-A stalled build can take up to half of the free disk space for change logs. A build that needs more still starts again.
+A stalled build's change logs can take half of the free disk space, and more with their files' overhead (a base store took 402 of 598 MiB). A build that needs more still starts again.

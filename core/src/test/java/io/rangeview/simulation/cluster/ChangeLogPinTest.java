@@ -54,6 +54,12 @@ final class ChangeLogPinTest {
         assertThat(measureChangeLogOfSlowBuild(DiskUsage.UNLIMITED)).isGreaterThan(5 * MAX_LOG_BYTES);
     }
 
+    @Test
+    void slowBuildKeepsNoMoreChangeLogThanTheDiskHasFree() {
+        assertThat(measureChangeLogOfSlowBuild(new DiskUsage(4 * MAX_LOG_BYTES, 0)))
+                .isLessThan(9 * MAX_LOG_BYTES / 2);
+    }
+
     private static long measureChangeLogOfSlowBuild(DiskUsage diskUsage) {
         NodeOptions defaults = NodeOptions.DEFAULT;
         var options = new NodeOptions(
