@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,9 @@ final class RowFixer {
     /** The limit of a batch. Only a row with more distinct expiries takes further batches. */
     private static final int MAX_BATCH_SIZE = 10_000;
 
+    private static final Pattern OVERSIZED_REQUEST_MESSAGE =
+            Pattern.compile("the request has \\d+ bytes, above the limit");
+
     private final RetryingSession session;
     private final TableLayout table;
     private final CellBinder binder;
@@ -51,7 +55,7 @@ final class RowFixer {
         this.writesMarkers = writesMarkers;
     }
 
-    /** @throws UnfixableRowException if the lists do not fit in one batch; nothing is written then */
+    /** @throws UnfixableRowException if the lists do not fit in one batch, or a batch exceeds the request size; nothing is deleted then */
     void fixRow(RowVerifier.Difference difference) {
         long deleteMicros = chooseTimestamp(difference.rows(), difference.columnIndexes());
         Optional<BoundStatement> delete = bindDelete(difference, deleteMicros);
@@ -60,9 +64,16 @@ final class RowFixer {
             session.retryOperation(() -> session.sendBatches(bindFix(difference, delete, deleteMicros), MAX_BATCH_SIZE))
                     .join();
         } catch (CompletionException failure) {
-            if (failure.getCause() instanceof InvalidQueryException refusal
-                    && String.valueOf(refusal.getMessage()).contains(RowOperation.OUTDATED_REPLACEMENT_MESSAGE)) {
-                throw new OutdatedFixException(failure);
+            if (failure.getCause() instanceof InvalidQueryException refusal) {
+                String message = String.valueOf(refusal.getMessage());
+                if (message.contains(RowOperation.OUTDATED_REPLACEMENT_MESSAGE)) {
+                    throw new OutdatedFixException(failure);
+                }
+                if (OVERSIZED_REQUEST_MESSAGE.matcher(message).find()) {
+                    throw new UnfixableRowException(
+                            message
+                                    + "; raise the nodes' memory, which allows up to 16 MiB, or write the row again in both tables, in several requests");
+                }
             }
             throw failure;
         }

@@ -175,6 +175,23 @@ class FailedRequestIT {
     }
 
     @Test
+    void fixRefusesOnlyTheRowThatExceedsTheRequestSize() {
+        session.execute("CREATE TABLE k.photos (id int PRIMARY KEY, images list<blob>)");
+        session.execute("UPDATE k.photos SET images = [0x01] WHERE id = 1");
+        TableLayout table = TableLayout.loadLayout(session, "k", "photos").withWriteTimeColumns();
+        Instant now = Instant.now();
+        var cell = new Cell(null, ByteBuffer.allocate(6 << 20), now.toEpochMilli() * 1000, TimeColumns.NO_EXPIRY);
+        var rows =
+                new RowVerifier.RowPair(now, new CellRow(KEY, Map.of(1, List.of(cell, cell, cell))), readCells(table));
+
+        assertThatThrownBy(() -> fixValueColumn(interceptRequests(_ -> false), table, rows))
+                .isInstanceOf(UnfixableRowException.class)
+                .hasMessageContaining("raise the nodes' memory");
+
+        assertThat(readRows("SELECT images FROM k.photos")).containsExactly("[images:[0x01]]");
+    }
+
+    @Test
     void fixRetriesASetWithMoreExpiriesThanABatchHasStatements() {
         var requestCount = new AtomicLong();
 
