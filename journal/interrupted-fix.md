@@ -15,3 +15,4 @@ Lists would be doubled meanwhile, so they share the last batch with the delete, 
 
 **Cost.** A row's fix must fit one request. A larger one at first stopped the whole comparison: a model developer saw that with rows of 3.3 MB on a `512m` node,
 which 0.2.0 fixes. The command now names the row and continues (`FailedRequestIT.fixRefusesOnlyTheRowThatExceedsTheRequestSize`). With `1g`, it fixes those rows.
+The refusal stays, because an interrupted fix of several requests lost elements. `fixWritesARowThatIsBelowTheRowLimitButExceedsTheRequestSize` is expected to fail.

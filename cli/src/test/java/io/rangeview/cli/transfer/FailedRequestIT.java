@@ -2,6 +2,7 @@ package io.rangeview.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -11,6 +12,7 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -176,19 +178,31 @@ class FailedRequestIT {
 
     @Test
     void fixRefusesOnlyTheRowThatExceedsTheRequestSize() {
-        session.execute("CREATE TABLE k.photos (id int PRIMARY KEY, images list<blob>)");
-        session.execute("UPDATE k.photos SET images = [0x01] WHERE id = 1");
-        TableLayout table = TableLayout.loadLayout(session, "k", "photos").withWriteTimeColumns();
-        Instant now = Instant.now();
-        var cell = new Cell(null, ByteBuffer.allocate(6 << 20), now.toEpochMilli() * 1000, TimeColumns.NO_EXPIRY);
-        var rows =
-                new RowVerifier.RowPair(now, new CellRow(KEY, Map.of(1, List.of(cell, cell, cell))), readCells(table));
-
-        assertThatThrownBy(() -> fixValueColumn(interceptRequests(_ -> false), table, rows))
+        assertThatThrownBy(() -> fixListOfThreeImages("photos", 6 << 20))
                 .isInstanceOf(UnfixableRowException.class)
                 .hasMessageContaining("raise the nodes' memory");
 
         assertThat(readRows("SELECT images FROM k.photos")).containsExactly("[images:[0x01]]");
+    }
+
+    @Test
+    @ExpectedFailure(message = "raise the nodes' memory")
+    void fixWritesARowThatIsBelowTheRowLimitButExceedsTheRequestSize() {
+        assertThatCode(() -> fixListOfThreeImages("signatures", 4 << 20)).doesNotThrowAnyException();
+
+        assertThat(session.execute("SELECT images FROM k.signatures").one().getList(0, ByteBuffer.class))
+                .hasSize(3);
+    }
+
+    private void fixListOfThreeImages(String tableName, int imageBytes) {
+        session.execute("CREATE TABLE k." + tableName + " (id int PRIMARY KEY, images list<blob>)");
+        session.execute("UPDATE k." + tableName + " SET images = [0x01] WHERE id = 1");
+        TableLayout table = TableLayout.loadLayout(session, "k", tableName).withWriteTimeColumns();
+        Instant now = Instant.now();
+        var cell = new Cell(null, ByteBuffer.allocate(imageBytes), now.toEpochMilli() * 1000, TimeColumns.NO_EXPIRY);
+        var rows =
+                new RowVerifier.RowPair(now, new CellRow(KEY, Map.of(1, List.of(cell, cell, cell))), readCells(table));
+        fixValueColumn(interceptRequests(_ -> false), table, rows);
     }
 
     @Test
