@@ -44,6 +44,17 @@ class MissedSchemaChangeTest {
     }
 
     @Test
+    void datesADroppedColumnByTheClusterTime() {
+        fixture.database.advanceTime(Duration.ofHours(1));
+
+        fixture.executeQuery("ALTER TABLE books DROP title");
+
+        var table = fixture.database.getMetadata().schema().tables().getFirst();
+        assertThat(table.droppedColumns().get("title").droppedAtMillis() * 1000)
+                .isEqualTo(fixture.database.findClusterTimeMicros().orElseThrow());
+    }
+
+    @Test
     void writesWithTheCurrentDefaultTtl() {
         executeOnOtherNode("ALTER TABLE books WITH default_time_to_live = 50");
 

@@ -4,6 +4,7 @@ import io.rangeview.storage.Backlog;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MaintenancePacer;
+import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class BlobStore implements AutoCloseable {
     /** The collector frees garbage before it reaches this fraction of the blob files; see {@link CollectionPolicy}. */
     private static final double MAX_GARBAGE_FRACTION = 0.3;
+
+    private static final int MAX_SUMMED_CELL_COUNT = 100_000;
 
     private final RocksStore database;
     private final LongSupplier volumeFreeBytes;
@@ -187,11 +190,25 @@ public final class BlobStore implements AutoCloseable {
     /** See {@link io.rangeview.storage.Store#estimateOverwriteBytes}. */
     public long estimateOverwriteBytes(byte[] start, byte[] end) {
         refreshStatistics();
-        long overwrittenBytes = (long) (database.estimateFraction(Family.LARGE_CELLS, start, end) * blobBytes);
+        // The share of the keys is too low for cells that are larger than the others.
+        long overwrittenBytes = Math.max(
+                (long) (database.estimateFraction(Family.LARGE_CELLS, start, end) * blobBytes),
+                Math.min(blobBytes, sumFirstBlobLengths(start, end)));
         // The collector rewrites a file only if its live records fit in half of the free space.
         long maxFileBytes = Math.max(targetFileBytes, files.getMaxFileBytes());
         long maxGrowthBytes = (long) (MAX_GARBAGE_FRACTION * blobBytes) + 2 * maxFileBytes;
         return database.estimateOverwriteBytes(start, end) + Math.min(overwrittenBytes, maxGrowthBytes);
+    }
+
+    private long sumFirstBlobLengths(byte[] start, byte[] end) {
+        long byteCount = 0;
+        try (StoreIterator cells = database.openIterator(Family.LARGE_CELLS, start, end, false, true)) {
+            for (int cellCount = 0; cellCount < MAX_SUMMED_CELL_COUNT && cells.next(); cellCount++) {
+                BlobReference reference = BlobReference.decode(cells.getValue());
+                byteCount += reference == null ? 0 : reference.length();
+            }
+        }
+        return byteCount;
     }
 
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}. */

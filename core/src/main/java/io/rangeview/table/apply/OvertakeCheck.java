@@ -18,6 +18,7 @@ import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Hashes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -73,7 +74,7 @@ final class OvertakeCheck {
                 hasWriter ? StampOrigin.toWriterBits(write.timestamp().writerId()) : 0,
                 hasWriter ? write.timestamp().micros() : 0,
                 PartitionHashes.hashPartition(table.getTable(), partitionPrefix),
-                hashValues(write),
+                hashValues(table, write),
                 command.leaderTimeMicros(),
                 true,
                 RowAccessCollector.collectWrite(table, write),
@@ -219,8 +220,21 @@ final class OvertakeCheck {
             Column successor = drop.getValue().droppedAtMillis() < startMillis
                     ? null
                     : table.getTable().findColumn(drop.getKey());
-            return successor != null && RowAccess.getColumnBit(successor.id()) == RowAccess.OTHER_COLUMNS_BIT;
+            return successor != null
+                    && RowAccess.getColumnBit(successor.id()) == RowAccess.OTHER_COLUMNS_BIT
+                    && write.operations().stream().anyMatch(operation -> storesValue(operation, successor.id()));
         });
+    }
+
+    private static boolean storesValue(RowOperation operation, int columnId) {
+        return switch (operation) {
+            case RowOperation.Timestamped(long _, RowOperation statement) -> storesValue(statement, columnId);
+            case RowOperation.Upsert upsert ->
+                upsert.assignments().stream()
+                                .anyMatch(assignment -> assignment.columnId() == columnId && assignment.value() != null)
+                        || upsert.elementUpdates().stream().anyMatch(update -> update.columnId() == columnId);
+            default -> false;
+        };
     }
 
     private static long computeWrittenCells(RecentWrite recentWrite) {
@@ -388,12 +402,17 @@ final class OvertakeCheck {
         return List.of(incoming.rows().stream().map(mapper).toArray(RowAccess[]::new));
     }
 
-    private static int hashValues(PartitionWrite write) {
+    /** Uses names and omits nulls, so that the attempts of an {@code INSERT JSON} are equal across schema changes. */
+    private static int hashValues(BaseTable table, PartitionWrite write) {
         int hash = 0;
         for (RowOperation operation : write.operations()) {
             if (operation instanceof RowOperation.Upsert upsert) {
                 for (RowOperation.Assignment assignment : upsert.assignments()) {
-                    hash = 31 * hash + Arrays.hashCode(assignment.value());
+                    Column column = table.findColumn(assignment.columnId());
+                    if (column != null && assignment.value() != null) {
+                        hash = Long.hashCode(Hashes.combine(
+                                Hashes.combine(hash, column.name().hashCode()), Arrays.hashCode(assignment.value())));
+                    }
                 }
                 for (ElementUpdate update : upsert.elementUpdates()) {
                     hash = 31 * (31 * hash + Arrays.hashCode(update.key())) + Arrays.hashCode(update.value());

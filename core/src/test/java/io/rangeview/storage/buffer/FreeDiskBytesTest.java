@@ -85,6 +85,22 @@ final class FreeDiskBytesTest {
     }
 
     @Test
+    void estimatesFewLargeCellsBesideManySmallerOnes() {
+        writeTable(Family.LARGE_CELLS, 3);
+        WriteSet writes = new WriteSet();
+        for (int index = 0; index < 10_000; index++) {
+            byte[] value = new byte[100];
+            random.nextBytes(value);
+            writes.put(Family.LARGE_CELLS, new byte[] {4, (byte) (index >> 8), (byte) index}, value);
+        }
+        store.write(writes);
+        store.flush();
+
+        assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {4}))
+                .isBetween(TABLE_BYTES * 9 / 10, TABLE_BYTES * 11 / 10);
+    }
+
+    @Test
     void limitsALargeOverwriteToItsGarbageAndTheSpaceToCollectOneFile() {
         for (int tableId = 3; tableId < 43; tableId++) {
             writeTable(Family.LARGE_CELLS, tableId);

@@ -127,6 +127,36 @@ final class ReplacedTableTest {
                 .isNull();
     }
 
+    @Test
+    void appliesOvertakenEqualWritesToOtherColumnsOfAWideTable() {
+        for (int index = 0; index < 70; index++) {
+            replaceColumn();
+        }
+        Column depot = table.findColumn(depotColumnId);
+        Column gate = new Column(table.nextColumnId(), "gate", depot.type(), depot.kind(), false);
+        List<Column> columns = table.getColumns();
+        columns.add(gate);
+        setTable(table.withColumns(columns));
+        applyWrite(WriteKind.PLAIN, LATER_TIMESTAMP, update(1, gate.id(), "north"));
+
+        assertThat(applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, update(1, gate.id(), "north")))
+                .isNull();
+    }
+
+    @Test
+    void firstAttemptTimesOutAlthoughItsNewPlanAssignsNullToAnAddedColumn() {
+        applyWrite(WriteKind.PLAIN, FIRST_TIMESTAMP, UPDATE);
+        replaceTable(table.name());
+        var upsert = (RowOperation.Upsert) UPDATE;
+        var assignments = List.of(upsert.assignments().getFirst(), new RowOperation.Assignment(TestRange.NOTE, null));
+
+        assertThat(applyWrite(
+                        WriteKind.PLAIN,
+                        FIRST_TIMESTAMP,
+                        new RowOperation.Upsert(upsert.clustering(), false, assignments)))
+                .isEqualTo(Kind.TIMEOUT);
+    }
+
     private void replaceColumn() {
         Column oldColumn = table.findColumn(depotColumnId);
         depotColumnId = table.nextColumnId();

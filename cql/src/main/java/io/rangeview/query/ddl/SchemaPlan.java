@@ -44,7 +44,8 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         int nodeCount = execution.database().getMetadata().members().size();
-        long nowMillis = TimeUnit.MICROSECONDS.toMillis(execution.clock().getWallClockMicros());
+        long nowMillis = TimeUnit.MICROSECONDS.toMillis(
+                execution.database().findClusterTimeMicros().orElseGet(execution.clock()::getWallClockMicros));
         CommandOrigin origin = new CommandOrigin(
                 execution.attempt(), execution.client().createRequirement(Authorizer.getRequiredGrant(statement)));
         return execution
