@@ -37,7 +37,9 @@ record JobWorkerFactory(
         }
         if (job.getKind() != JobKind.REPAIR) {
             var spaceCheck = new RebuildSpaceCheck(
-                    shard.getRuntime().backgroundWorkers(), shared.viewStorage().getStore());
+                    shard.getRuntime().backgroundWorkers(),
+                    backupEnvironment.baseStore(),
+                    shared.viewStorage().getStore());
             return new BuildWorker(nodeId, views, shared.gate(), spaceCheck, job);
         }
         var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job);

@@ -80,8 +80,6 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
     /** A sole replica that waited for disk space would serve no reads, so its rebuild fails before it clears a segment. */
     private void runIfRebuildFits(
             ClusterMetadata metadata, List<Integer> viewIds, Runnable action, Consumer<JobProgress> failureCallback) {
-        double rowFraction = (double) job.specification().getRanges().cardinality()
-                / metadata.ranges().size();
         Consumer<String> failJob = cause ->
                 failureCallback.accept(new JobProgress(job.phase(), false, 0, 0, List.of(), List.of(), 0, 0, 0, cause));
         views.<Boolean>callAllShards(
@@ -92,7 +90,10 @@ public record BuildWorker(long nodeId, ShardCalls<ViewHost> views, ViewGate gate
                         action.run();
                     } else {
                         spaceCheck.checkSpace(
-                                viewIds, rowFraction, shortage -> shortage.ifPresentOrElse(failJob, action));
+                                metadata,
+                                viewIds,
+                                job.specification().getRanges(),
+                                shortage -> shortage.ifPresentOrElse(failJob, action));
                     }
                 });
     }

@@ -1,26 +1,52 @@
 package io.rangeview.rebuild;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Compares this node's free disk space with what a rebuild needs until the old rows are compacted away. */
-public record RebuildSpaceCheck(WorkerPool workers, Store viewStore) {
-    /** Passes the cause to {@code callback} if {@code rowFraction} of the views' rows cannot be written again. */
-    void checkSpace(List<Integer> viewIds, double rowFraction, Consumer<Optional<String>> callback) {
-        workers.submit(() -> findShortage(viewIds, rowFraction), callback);
+public record RebuildSpaceCheck(WorkerPool workers, Store baseStore, Store viewStore) {
+    /** Passes the cause to {@code callback} if the views' rows from {@code baseRanges} cannot be written again. */
+    void checkSpace(
+            ClusterMetadata metadata, List<Integer> viewIds, BitSet baseRanges, Consumer<Optional<String>> callback) {
+        workers.submit(() -> findShortage(metadata, viewIds, baseRanges), callback);
     }
 
-    private Optional<String> findShortage(List<Integer> viewIds, double rowFraction) {
+    /** Returns the share of the view's base table that lies in {@code baseRanges}, by bytes. */
+    private double estimateRowFraction(ClusterMetadata metadata, int viewId, BitSet baseRanges) {
+        Table view = metadata.schema().findTable(viewId);
+        if (view == null
+                || view.view() == null
+                || baseRanges.cardinality() == metadata.ranges().size()) {
+            return 1;
+        }
+        baseStore.flush();
+        long selectedBytes = 0;
+        long totalBytes = 0;
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            KeyRange keys = RowKeys.getKeyRange(view.view().baseTableId(), metadata.getLayout(), range);
+            long byteCount = baseStore.estimateOverwriteBytes(keys.start(), keys.end());
+            totalBytes += byteCount;
+            selectedBytes += baseRanges.get(range) ? byteCount : 0;
+        }
+        return (double) selectedBytes / Math.max(1, totalBytes);
+    }
+
+    private Optional<String> findShortage(ClusterMetadata metadata, List<Integer> viewIds, BitSet baseRanges) {
         viewStore.flush();
-        long rowBytes = (long) (rowFraction
-                * viewIds.stream()
-                        .map(viewId -> RowKeys.getTokenKeyRange(viewId, Long.MIN_VALUE, Long.MAX_VALUE))
-                        .mapToLong(keys -> viewStore.estimateOverwriteBytes(keys.start(), keys.end()))
-                        .sum());
+        long rowBytes = 0;
+        for (int viewId : viewIds) {
+            KeyRange keys = RowKeys.getTokenKeyRange(viewId, Long.MIN_VALUE, Long.MAX_VALUE);
+            rowBytes += (long) (estimateRowFraction(metadata, viewId, baseRanges)
+                    * viewStore.estimateOverwriteBytes(keys.start(), keys.end()));
+        }
         long freeBytes = viewStore.measureFreeDiskBytes(rowBytes);
         if (rowBytes >> 20 == 0 || freeBytes - rowBytes >= Store.DISK_RESERVE_BYTES) {
             return Optional.empty();

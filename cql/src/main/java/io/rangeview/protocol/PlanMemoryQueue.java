@@ -53,7 +53,9 @@ final class PlanMemoryQueue {
     /** Returns the outcome of the last call of {@code attempt}, which must not throw. */
     CompletableFuture<?> submitRequest(Message request, int bodyLength, Supplier<CompletableFuture<?>> attempt) {
         PlanMemory.ExhaustedException refusal = null;
-        if (waitingWrites.isEmpty() || canPrecedeWrites.test(request)) {
+        // The predicate depends on the shared statement cache, so it is evaluated at most once.
+        boolean overtakesWrites = !waitingWrites.isEmpty() && canPrecedeWrites.test(request);
+        if (waitingWrites.isEmpty() || overtakesWrites) {
             CompletableFuture<?> result = attempt.get();
             refusal = findRefusal(result);
             if (refusal == null) {
@@ -66,7 +68,8 @@ final class PlanMemoryQueue {
         }
         WaitingRequest waitingRequest =
                 new WaitingRequest(attempt, byteCount, getTimeNanos() + WAIT_TIMEOUT_NANOS, new CompletableFuture<>());
-        ArrayDeque<WaitingRequest> queue = canPrecedeWrites.test(request) ? new ArrayDeque<>(1) : waitingWrites;
+        boolean waitsAlone = overtakesWrites || (waitingWrites.isEmpty() && canPrecedeWrites.test(request));
+        ArrayDeque<WaitingRequest> queue = waitsAlone ? new ArrayDeque<>(1) : waitingWrites;
         queue.addLast(waitingRequest);
         if (refusal != null) {
             awaitGrant(queue, refusal);

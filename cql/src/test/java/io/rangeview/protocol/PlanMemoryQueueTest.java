@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,21 @@ final class PlanMemoryQueueTest {
 
         assertThat(second.exceptionNow()).hasMessageContaining("closed");
         assertThat(startedRequests.keySet()).containsExactly("first");
+    }
+
+    @Test
+    void answersARequestWhoseStatementIsPreparedAsAReadMeanwhile() {
+        var isPrepared = new AtomicBoolean();
+        var racingQueue = new PlanMemoryQueue(
+                channel,
+                capacityBytes,
+                request -> ((Query) request).query.equals("read") && isPrepared.getAndSet(true));
+        assertThat(submitRequest(racingQueue, "second", LARGE_PLAN_BYTES)).isNotDone();
+        CompletableFuture<?> read = submitRequest(racingQueue, "read", 1);
+
+        finishRequest("first");
+
+        assertThat(read).isCompleted();
     }
 
     private PlanMemoryQueue createQueue() {

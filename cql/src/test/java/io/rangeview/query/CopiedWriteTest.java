@@ -198,6 +198,19 @@ class CopiedWriteTest {
         assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(List.of(7));
     }
 
+    @Test
+    void refusesACopyAfterARemovalOfAnOriginalThatWasMatchedAtTheTombstoneLimit() {
+        List<Integer> oldPages = IntStream.range(0, 10_000).boxed().toList();
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 5 SET pages += " + oldPages + " WHERE id = 1");
+        fixture.executeQuery(formatCopy(5, 9, oldPages));
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 20 SET pages += [-1, -2] WHERE id = 1");
+        fixture.executeQuery(formatCopy(20, 25, List.of(-1, -2)));
+        fixture.executeQuery("DELETE pages FROM loans USING TIMESTAMP 10 WHERE id = 1");
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 30 SET pages -= [-1] WHERE id = 1");
+
+        fixture.assertInvalid(formatCopy(20, 25, List.of(-1, -2)), "could restore removed elements");
+    }
+
     private static String formatCopy(long writeMicros, long readMicros, List<Integer> pages) {
         return "UPDATE loans USING TIMESTAMP " + writeMicros + " AND READTIME " + readMicros + " SET pages = " + pages
                 + " + pages WHERE id = 1; ";

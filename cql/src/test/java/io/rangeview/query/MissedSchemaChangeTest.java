@@ -45,7 +45,7 @@ class MissedSchemaChangeTest {
 
     @Test
     void datesADroppedColumnByTheClusterTime() {
-        fixture.database.advanceTime(Duration.ofHours(1));
+        fixture.database.clusterTime = QueryFixture.NOW.plus(Duration.ofHours(1));
 
         fixture.executeQuery("ALTER TABLE books DROP title");
 

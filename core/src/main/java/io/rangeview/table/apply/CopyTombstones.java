@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * and an ordinal that counts the tombstones of equal elements.
  *
  * <p>One further tombstone, with an empty key, has the leader's time of the list's last prepend, removal or index write.
- * Another, with a key of one byte, stands for all elements that were removed or replaced at {@link #MAX_TOMBSTONE_COUNT}.
+ * Another, with a key of one byte, stands for all elements that were removed or replaced at {@link #MAX_TOMBSTONE_COUNT},
+ * and one with two bytes for all originals that were matched there.
  */
 final class CopyTombstones {
     /** Far below the limit of {@link ElementCountCheck}, so that these tombstones refuse no removal. */
@@ -29,6 +30,7 @@ final class CopyTombstones {
 
     private static final int ORDINAL_OFFSET = 2 * Long.BYTES;
     private static final int OVERFLOW_KEY_LENGTH = 1;
+    private static final int UNRECORDED_MATCH_KEY_LENGTH = 2;
 
     /** Twice the longest time between the read of a comparison and its replacement. */
     private static final long LAST_EDIT_LIFETIME_SECONDS = TimeUnit.HOURS.toSeconds(2);
@@ -40,6 +42,7 @@ final class CopyTombstones {
 
     private @Nullable Stamp lastEdit;
     private @Nullable Stamp overflowStamp;
+    private @Nullable Stamp unrecordedMatchStamp;
 
     void loadTombstone(ElementStamps.Tombstone tombstone, long leaderTimeMicros) {
         if (tombstone.stamp().isExpired(leaderTimeMicros)) {
@@ -49,6 +52,8 @@ final class CopyTombstones {
             lastEdit = tombstone.stamp();
         } else if (tombstone.key().length == OVERFLOW_KEY_LENGTH) {
             overflowStamp = tombstone.stamp();
+        } else if (tombstone.key().length == UNRECORDED_MATCH_KEY_LENGTH) {
+            unrecordedMatchStamp = tombstone.stamp();
         } else {
             stamps.put(tombstone.key(), tombstone.stamp());
         }
@@ -77,15 +82,19 @@ final class CopyTombstones {
 
     /** Records that the element with {@code elementStamp} and {@code value} is removed or replaced. */
     void recordRemoval(Stamp elementStamp, byte[] value, WriteOrder order) {
-        if (stamps.size() >= MAX_TOMBSTONE_COUNT) {
+        boolean isCopy = StampOrigin.isCopy(elementStamp.origin());
+        if (stamps.size() >= MAX_TOMBSTONE_COUNT || (!isCopy && unrecordedMatchStamp != null)) {
             // This includes an original, which a copy may have matched without adding a tombstone.
-            Stamp removal = order.createTombstoneStamp();
-            Stamp latest = overflowStamp != null && overflowStamp.micros() > removal.micros() ? overflowStamp : removal;
-            overflowStamp =
-                    new Stamp(latest.micros(), latest.origin(), removal.expiresAtSeconds(), latest.isOfCurrentWrite());
-        } else if (StampOrigin.isCopy(elementStamp.origin())) {
+            overflowStamp = renewStamp(overflowStamp, order);
+        } else if (isCopy) {
             addTombstone(elementStamp.micros(), value, order);
         }
+    }
+
+    private static Stamp renewStamp(@Nullable Stamp oldStamp, WriteOrder order) {
+        Stamp newStamp = order.createTombstoneStamp();
+        Stamp latest = oldStamp != null && oldStamp.micros() > newStamp.micros() ? oldStamp : newStamp;
+        return new Stamp(latest.micros(), latest.origin(), newStamp.expiresAtSeconds(), latest.isOfCurrentWrite());
     }
 
     private void addTombstone(long elementMicros, byte[] value, WriteOrder order) {
@@ -98,7 +107,11 @@ final class CopyTombstones {
 
     /** Uses up a tombstone for an original that a copy has matched, and adds it unless an earlier copy has. */
     void recordMatchedOriginal(byte[] value, WriteOrder order) {
-        putTombstone(takeNextKey(value, order), order);
+        byte[] key = takeNextKey(value, order);
+        putTombstone(key, order);
+        if (!order.isFormat3() && !stamps.containsKey(key)) {
+            unrecordedMatchStamp = renewStamp(unrecordedMatchStamp, order);
+        }
     }
 
     /**
@@ -135,6 +148,9 @@ final class CopyTombstones {
         if (overflowStamp != null && isRemoved.test(overflowStamp)) {
             overflowStamp = null;
         }
+        if (unrecordedMatchStamp != null && isRemoved.test(unrecordedMatchStamp)) {
+            unrecordedMatchStamp = null;
+        }
     }
 
     void appendTombstones(List<ElementStamps.Tombstone> output) {
@@ -143,6 +159,9 @@ final class CopyTombstones {
         }
         if (overflowStamp != null) {
             output.add(new ElementStamps.Tombstone(new byte[OVERFLOW_KEY_LENGTH], overflowStamp));
+        }
+        if (unrecordedMatchStamp != null) {
+            output.add(new ElementStamps.Tombstone(new byte[UNRECORDED_MATCH_KEY_LENGTH], unrecordedMatchStamp));
         }
         stamps.forEach((key, stamp) -> output.add(new ElementStamps.Tombstone(key, stamp)));
     }

@@ -23,6 +23,7 @@ import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,8 +213,33 @@ final class JobDiskSpaceTest {
         return awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
     }
 
+    @Test
+    void aSoleReplicaRefusesOnlyTheRebuildOfTheRangeThatHasAllRows() {
+        var soleCluster = new ScriptedCluster(1, 4, Duration.ofDays(1), List.of(Shipments.TABLE, DRIVER_VIEW));
+        soleCluster.getMachine(0).allowJobFailures();
+        for (int stop = 0; stop < 100; stop++) {
+            soleCluster.write(
+                    Shipments.TABLE,
+                    List.of(Values.encodeInt(1)),
+                    List.of(ShipmentCluster.createUpsert(stop, 1, 100_000)));
+        }
+        setUnreservedBytes(soleCluster.getMachine(0), 5 << 20);
+
+        List<JobState> states = IntStream.range(0, 4)
+                .mapToObj(range -> new MetadataCommand.StartJob(
+                        new JobSpecification(JobKind.REBUILD, DRIVER_VIEW.id(), range, range, false)))
+                .map(command -> rebuildView(soleCluster, command).state())
+                .toList();
+
+        assertThat(states).containsExactlyInAnyOrder(JobState.FAILED, JobState.DONE, JobState.DONE, JobState.DONE);
+    }
+
     private static Job rebuildView(ScriptedCluster target) {
-        long jobId = target.callNode(0, node -> node.getMetadataService().submit(REBUILD))
+        return rebuildView(target, REBUILD);
+    }
+
+    private static Job rebuildView(ScriptedCluster target, MetadataCommand command) {
+        long jobId = target.callNode(0, node -> node.getMetadataService().submit(command))
                 .jobId();
         Supplier<Job> job = () -> target.getMachine(0).getMetadata().findJob(jobId);
         target.waitUntil(
