@@ -1,22 +1,24 @@
-# A late `INSERT JSON` followed a truncation if a column was also added
+# A late `INSERT JSON` follows a truncation if a column is also added (open)
 
 Found by an independent model tester (write order). Its first attempt arrived under a second late, and restored the removed
 row.
 
 ## Cause
 
-The attempt was planned with the new schema, so it assigned null to the new column, and its values had another hash than
-those of its retry.
+The attempt is planned with the new schema, so it assigns null to the new column, and its values have another hash than those
+of its retry.
 
 ## Fix
 
-The hash covers the names and values of the columns that are not null. Without the names, writes that move a value between
-two columns would be equal.
+A hash of only the names and values that are not null fixed it, and was undone. Another independent model tester showed that
+it lost a write which only added a null to an earlier one with the same timestamp, in 360 of 600 cases with a coarse client
+clock. A second hash for this check alone was not tried.
 
 ## Test
 
-`ReplacedTableTest.firstAttemptTimesOutAlthoughItsNewPlanAssignsNullToAnAddedColumn`.
+In `ReplacedTableTest`, `firstAttemptTimesOutAlthoughItsNewPlanAssignsNullToAnAddedColumn` is expected to fail.
+`appliesAWriteThatAddsOnlyANullToAnEarlierOneWithItsTimestamp` fails with the undone fix.
 
 ## Cost
 
-Two more hash steps for each assigned column.
+None.

@@ -9,11 +9,12 @@ The estimate was scaled by the share of the range count.
 
 ## Fix
 
-It is scaled by the ranges' share of the base table's bytes.
+It is scaled by the ranges' share of the base table's bytes, or of the range count if that is more.
+The bytes alone were too low if another range had large cells that the view omits, as another independent model tester found.
 
 ## Test
 
-`JobDiskSpaceTest.aSoleReplicaRefusesOnlyTheRebuildOfTheRangeThatHasAllRows`.
+`JobDiskSpaceTest.aSoleReplicaJudgesARangeByItsShareOfTheBytesOrRanges`.
 
 ## Cost
 

@@ -10,6 +10,7 @@ The estimate took the view's share of the large cells' keys for its share of the
 ## Fix
 
 It is now at least the sum of the lengths of the view's first 100,000 large cells.
+A shared value at first counted for each row, which refused rebuilds that fit (`countsASharedValueOnce`).
 
 ## Test
 

@@ -19,7 +19,7 @@ public record RebuildSpaceCheck(WorkerPool workers, Store baseStore, Store viewS
         workers.submit(() -> findShortage(metadata, viewIds, baseRanges), callback);
     }
 
-    /** Returns the share of the view's base table that lies in {@code baseRanges}, by bytes. */
+    /** Returns the share of the view's base table that lies in {@code baseRanges}, by bytes or ranges. */
     private double estimateRowFraction(ClusterMetadata metadata, int viewId, BitSet baseRanges) {
         Table view = metadata.schema().findTable(viewId);
         if (view == null
@@ -36,7 +36,10 @@ public record RebuildSpaceCheck(WorkerPool workers, Store baseStore, Store viewS
             totalBytes += byteCount;
             selectedBytes += baseRanges.get(range) ? byteCount : 0;
         }
-        return (double) selectedBytes / Math.max(1, totalBytes);
+        // The other ranges may have large cells that the view omits.
+        return Math.max(
+                (double) selectedBytes / Math.max(1, totalBytes),
+                (double) baseRanges.cardinality() / metadata.ranges().size());
     }
 
     private Optional<String> findShortage(ClusterMetadata metadata, List<Integer> viewIds, BitSet baseRanges) {

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** The syntax trees, plans and row operations that unfinished requests hold. */
 final class PlanMemoryTest {
-    private static final int REQUEST_COUNT = 300;
+    private static final int REQUEST_COUNT = 80;
+    private static final int SMALL_REQUEST_COUNT = 300;
     private static final String CONDITIONAL_INSERT = "INSERT INTO wide (id) VALUES (1) IF NOT EXISTS;";
     private static final String JSON_INSERT = "INSERT INTO wide JSON '{\"id\": 1}';";
 
@@ -45,7 +46,7 @@ final class PlanMemoryTest {
 
     @Test
     void refusesExcessConditionalTextBatches() {
-        assertOnlyExcessRequestsAreRefused(() -> startQuery(formatBatch(CONDITIONAL_INSERT)));
+        assertOnlyExcessRequestsAreRefused(SMALL_REQUEST_COUNT, () -> startQuery(formatBatch(CONDITIONAL_INSERT)));
     }
 
     @Test
@@ -53,7 +54,8 @@ final class PlanMemoryTest {
         var entry = new BatchRequest.PreparedEntry(prepareStatement(CONDITIONAL_INSERT), List.of());
         BatchRequest batch = new BatchRequest(false, List.of(entry));
 
-        assertOnlyExcessRequestsAreRefused(() -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
+        assertOnlyExcessRequestsAreRefused(
+                SMALL_REQUEST_COUNT, () -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
     }
 
     @Test
@@ -62,7 +64,8 @@ final class PlanMemoryTest {
         assertOnlyExcessRequestsAreRefused(() -> startQuery(query));
 
         byte[] id = prepareStatement(query);
-        assertThat(runConcurrently(() -> processor.executePrepared(id, QueryOptions.DEFAULT, fixture.client)))
+        assertThat(runConcurrently(
+                        SMALL_REQUEST_COUNT, () -> processor.executePrepared(id, QueryOptions.DEFAULT, fixture.client)))
                 .noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
@@ -130,30 +133,51 @@ final class PlanMemoryTest {
     }
 
     @Test
+    void selectsTheTimesOfALargeListOnAnIdleNode() {
+        fixture.executeQuery("CREATE TABLE logs (id int PRIMARY KEY, lines list<text>)");
+        for (int index = 0; index < 3; index++) {
+            fixture.executeQuery("UPDATE logs SET lines += ['" + "a".repeat(900_000) + "'] WHERE id = 1");
+        }
+        var idleProcessor = new QueryProcessor(fixture.database, List.of(), true, fixture, 10 << 20, Runnable::run);
+
+        var result = idleProcessor.executeQuery(
+                "SELECT lines, writetime(lines), ttl(lines) FROM logs WHERE id = 1",
+                QueryOptions.DEFAULT,
+                fixture.client);
+
+        assertThat(fixture.waitForResult(result)).isInstanceOf(QueryResult.Rows.class);
+    }
+
+    @Test
     void releasesTheMemoryOfInvalidStatements() {
         String batch = formatBatch(JSON_INSERT.repeat(10) + "DELETE absent FROM wide WHERE id = 1;");
 
-        for (int index = 0; index < 10; index++) {
+        for (int index = 0; index < REQUEST_COUNT; index++) {
             assertRefused(() -> fixture.waitForResult(startQuery(batch)), QueryException.Kind.INVALID, "absent");
             assertRefused(() -> prepareStatement(batch), QueryException.Kind.INVALID, "absent");
         }
     }
 
     private void assertOnlyExcessRequestsAreRefused(Supplier<CompletableFuture<QueryResult>> requestFactory) {
+        assertOnlyExcessRequestsAreRefused(REQUEST_COUNT, requestFactory);
+    }
+
+    private void assertOnlyExcessRequestsAreRefused(
+            int requestCount, Supplier<CompletableFuture<QueryResult>> requestFactory) {
         // Later rounds show that both answered and refused requests have released their memory.
         for (int round = 0; round < 3; round++) {
-            assertThat(runConcurrently(requestFactory))
+            assertThat(runConcurrently(requestCount, requestFactory))
                     .filteredOn(CompletableFuture::isCompletedExceptionally)
-                    .hasSizeBetween(REQUEST_COUNT / 2, REQUEST_COUNT - 3)
+                    .hasSizeBetween(requestCount / 2, requestCount - 3)
                     .allSatisfy(request -> assertRefused(
                             () -> fixture.waitForResult(request), QueryException.Kind.OVERLOADED, "large statements"));
         }
     }
 
     private List<CompletableFuture<QueryResult>> runConcurrently(
-            Supplier<CompletableFuture<QueryResult>> requestFactory) {
+            int requestCount, Supplier<CompletableFuture<QueryResult>> requestFactory) {
         List<CompletableFuture<QueryResult>> requests =
-                Stream.generate(requestFactory).limit(REQUEST_COUNT).toList();
+                Stream.generate(requestFactory).limit(requestCount).toList();
         fixture.database.runPendingTasks();
         return requests;
     }

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,10 +203,14 @@ public final class BlobStore implements AutoCloseable {
 
     private long sumFirstBlobLengths(byte[] start, byte[] end) {
         long byteCount = 0;
+        LongHashSet countedLocations = new LongHashSet();
         try (StoreIterator cells = database.openIterator(Family.LARGE_CELLS, start, end, false, true)) {
             for (int cellCount = 0; cellCount < MAX_SUMMED_CELL_COUNT && cells.next(); cellCount++) {
                 BlobReference reference = BlobReference.decode(cells.getValue());
-                byteCount += reference == null ? 0 : reference.length();
+                if (reference != null
+                        && countedLocations.add(((long) reference.fileNumber() << Integer.SIZE) + reference.offset())) {
+                    byteCount += reference.length();
+                }
             }
         }
         return byteCount;

@@ -18,7 +18,6 @@ import io.rangeview.table.changelog.BatchStep;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.row.BaseRow;
-import io.rangeview.table.row.Hashes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -74,7 +73,7 @@ final class OvertakeCheck {
                 hasWriter ? StampOrigin.toWriterBits(write.timestamp().writerId()) : 0,
                 hasWriter ? write.timestamp().micros() : 0,
                 PartitionHashes.hashPartition(table.getTable(), partitionPrefix),
-                hashValues(table, write),
+                hashValues(write),
                 command.leaderTimeMicros(),
                 true,
                 RowAccessCollector.collectWrite(table, write),
@@ -402,17 +401,12 @@ final class OvertakeCheck {
         return List.of(incoming.rows().stream().map(mapper).toArray(RowAccess[]::new));
     }
 
-    /** Uses names and omits nulls, so that the attempts of an {@code INSERT JSON} are equal across schema changes. */
-    private static int hashValues(BaseTable table, PartitionWrite write) {
+    private static int hashValues(PartitionWrite write) {
         int hash = 0;
         for (RowOperation operation : write.operations()) {
             if (operation instanceof RowOperation.Upsert upsert) {
                 for (RowOperation.Assignment assignment : upsert.assignments()) {
-                    Column column = table.findColumn(assignment.columnId());
-                    if (column != null && assignment.value() != null) {
-                        hash = Long.hashCode(Hashes.combine(
-                                Hashes.combine(hash, column.name().hashCode()), Arrays.hashCode(assignment.value())));
-                    }
+                    hash = 31 * hash + Arrays.hashCode(assignment.value());
                 }
                 for (ElementUpdate update : upsert.elementUpdates()) {
                     hash = 31 * (31 * hash + Arrays.hashCode(update.key())) + Arrays.hashCode(update.value());

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class JobDiskSpaceTest {
@@ -213,8 +214,9 @@ final class JobDiskSpaceTest {
         return awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
     }
 
-    @Test
-    void aSoleReplicaRefusesOnlyTheRebuildOfTheRangeThatHasAllRows() {
+    @ParameterizedTest
+    @CsvSource({"5, 1", "1, 4"})
+    void aSoleReplicaJudgesARangeByItsShareOfTheBytesOrRanges(long freeMebibytes, int expectedRefusalCount) {
         var soleCluster = new ScriptedCluster(1, 4, Duration.ofDays(1), List.of(Shipments.TABLE, DRIVER_VIEW));
         soleCluster.getMachine(0).allowJobFailures();
         for (int stop = 0; stop < 100; stop++) {
@@ -223,7 +225,7 @@ final class JobDiskSpaceTest {
                     List.of(Values.encodeInt(1)),
                     List.of(ShipmentCluster.createUpsert(stop, 1, 100_000)));
         }
-        setUnreservedBytes(soleCluster.getMachine(0), 5 << 20);
+        setUnreservedBytes(soleCluster.getMachine(0), freeMebibytes << 20);
 
         List<JobState> states = IntStream.range(0, 4)
                 .mapToObj(range -> new MetadataCommand.StartJob(
@@ -231,7 +233,7 @@ final class JobDiskSpaceTest {
                 .map(command -> rebuildView(soleCluster, command).state())
                 .toList();
 
-        assertThat(states).containsExactlyInAnyOrder(JobState.FAILED, JobState.DONE, JobState.DONE, JobState.DONE);
+        assertThat(states).filteredOn(state -> state != JobState.DONE).hasSize(expectedRefusalCount);
     }
 
     private static Job rebuildView(ScriptedCluster target) {

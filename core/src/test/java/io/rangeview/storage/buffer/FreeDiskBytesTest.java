@@ -101,6 +101,23 @@ final class FreeDiskBytesTest {
     }
 
     @Test
+    void countsASharedValueOnce() {
+        writeTable(Family.LARGE_CELLS, 5);
+        WriteSet writes = new WriteSet();
+        byte[] sharedValue = new byte[20_000];
+        for (int index = 0; index < 10_000; index++) {
+            byte[] value = new byte[100];
+            random.nextBytes(value);
+            byte[] key = {(byte) (index < 100 ? 3 : 4), (byte) (index >> 8), (byte) index};
+            writes.put(Family.LARGE_CELLS, key, index < 100 ? sharedValue : value);
+        }
+        store.write(writes);
+        store.flush();
+
+        assertThat(store.estimateOverwriteBytes(new byte[] {3}, new byte[] {4})).isLessThan(TABLE_BYTES / 4);
+    }
+
+    @Test
     void limitsALargeOverwriteToItsGarbageAndTheSpaceToCollectOneFile() {
         for (int tableId = 3; tableId < 43; tableId++) {
             writeTable(Family.LARGE_CELLS, tableId);
