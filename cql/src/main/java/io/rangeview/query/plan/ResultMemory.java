@@ -63,11 +63,6 @@ public final class ResultMemory {
             return exceedsLargeLimit(maxBytes) || exceedsMediumLimit(hardLimitBytes);
         }
 
-        /** As {@link #isExhausted}, for a result that may exceed the limit while it is alone. */
-        public boolean isExhaustedByOthers() {
-            return exceedsLargeLimit(maxBytes + getLargeBytes()) || exceedsMediumLimit(maxBytes);
-        }
-
         /** Returns whether state that cannot shrink must be refused. Pages stop growing well before, so they alone cause no refusal. */
         public boolean exceedsHardLimit() {
             return exceedsLargeLimit(hardLimitBytes) || exceedsMediumLimit(hardLimitBytes);
