@@ -299,6 +299,19 @@ class OvertakenWriteTest {
     }
 
     @Test
+    @ExpectedFailure(message = "[list after the index write]")
+    void indexWriteBetweenReorderedAppendsIsAppliedOrRefused() {
+        assertThat(write(createPipelined(3), parseListEdit("ADD third"))).isNull();
+        assertThat(write(createPipelined(1), parseListEdit("ADD first"))).isNull();
+
+        Kind failure = write(createPipelined(2), parseListEdit("SET second"));
+
+        assertThat(range.readRows(WAYPOINTS).getFirst())
+                .as("list after the index write")
+                .contains(failure == null ? "second" : "first");
+    }
+
+    @Test
     void overtakenListAssignmentAndAnIndexWriteHaveAnOrder() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
         write(
@@ -634,6 +647,20 @@ class OvertakenWriteTest {
         assertThat(write(createDelayed(2), update(1, DEPOT, "north"))).isEqualTo(Kind.TIMEOUT);
         assertThat(write(createDelayed(1), update(1, NOTE, "unrelated"))).isNull();
         assertThat(range.readRows(DEPOT, NOTE)).containsExactly("south unrelated");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list after the second attempt]")
+    void repeatedAssignmentKeepsTheListEditOfAnotherWriter() {
+        RowOperation assignment = assign(1, WAYPOINTS, encodeTexts("first", "second"));
+        assertThat(write(createPipelined(1), assignment)).isNull();
+        assertThat(write(createOfOtherWriter(), parseListEdit("ADD added"))).isNull();
+
+        write(createPipelined(1), assignment);
+
+        assertThat(range.readRows(WAYPOINTS))
+                .as("list after the second attempt")
+                .containsExactly("[first,second,added]");
     }
 
     @Test
