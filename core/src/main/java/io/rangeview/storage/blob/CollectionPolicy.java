@@ -18,6 +18,9 @@ final class CollectionPolicy {
     /** A view row that returns to this node finds its old record, so sharing spends a part of its savings on garbage. */
     private static final double MAX_GARBAGE_PER_DUPLICATE_BYTE = 0.3;
 
+    /** A file above this ratio, as an abandoned snapshot leaves it, is cheap to rewrite, so the lower limit always applies to it. */
+    private static final int CHEAP_REWRITE_GARBAGE_PER_LIVE_BYTE = 9;
+
     private static final double SHRUNK_FRACTION = 0.9;
     private static final int MIN_MERGED_FILE_COUNT = 32;
     private static final int TARGET_MAX_FILE_COUNT = 4096;
@@ -61,7 +64,9 @@ final class CollectionPolicy {
         sortedUsages.sort(Comparator.comparingDouble(usage -> -usage.computePriority(newestFileNumber)));
         List<BlobFile> selectedFiles = new ArrayList<>();
         for (FileUsage usage : sortedUsages) {
-            if (garbageBytes > maxGarbageBytes) {
+            boolean isRewriteCheap = usage.getGarbageBytes() > CHEAP_REWRITE_GARBAGE_PER_LIVE_BYTE * usage.liveBytes();
+            if (garbageBytes > maxGarbageBytes
+                    || (isRewriteCheap && garbageBytes > MAX_GARBAGE_PER_LIVE_BYTE_AFTER_SHRINKING * liveBytes)) {
                 selectedFiles.add(usage.file());
                 garbageBytes -= usage.getGarbageBytes();
             }

@@ -150,6 +150,27 @@ final class BlobStoreTest {
     }
 
     @Test
+    void freesAbandonedChunksThatShareAFileWithALiveCell() throws IOException {
+        writeCellsInFourFiles();
+        int endIndex = CELL_COUNT + CELL_COUNT / 10;
+        store.writeDurably(
+                sink -> IntStream.range(CELL_COUNT, endIndex)
+                        .forEach(index -> sink.put(Family.LARGE_CELLS, encodeKey(index), createValue(index))),
+                _ -> {},
+                () -> {});
+        store.writeDurably(
+                sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(CELL_COUNT + 1), encodeKey(endIndex)),
+                _ -> {},
+                () -> {});
+        expectedCells.tailMap(CELL_COUNT + 1).clear();
+
+        collector.collectGarbage();
+
+        assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES + VALUE_BYTES);
+        assertCells(store, expectedCells);
+    }
+
+    @Test
     void limitsGarbageUnderOverwrites() throws IOException {
         writeCellsInFourFiles();
         for (int round = 0; round < 30; round++) {
