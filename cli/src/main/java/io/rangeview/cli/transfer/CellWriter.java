@@ -34,6 +34,9 @@ final class CellWriter {
     /** The values of a batch that fits the request size of the smallest node. */
     private static final int MAX_LIST_BATCH_BYTES = 2 << 20;
 
+    /** The parts of a split list share a batch up to this size, which leaves the rest of the request to their stored predecessor. */
+    private static final int MAX_MERGED_PART_BYTES = 128 << 10;
+
     private final RetryingSession session;
     private final TableLayout table;
     private final boolean writesMarkers;
@@ -149,7 +152,10 @@ final class CellWriter {
             if (batches.isEmpty()) {
                 batches.addAll(groups);
             } else if (groups.size() == 1
-                    && batches.getLast().size() + groups.getFirst().size() <= MAX_BATCH_SIZE) {
+                    && batches.getLast().size() + groups.getFirst().size() <= MAX_BATCH_SIZE
+                    && WriteBatcher.Write.countValueBytes(batches.getLast())
+                                    + WriteBatcher.Write.countValueBytes(groups.getFirst())
+                            <= MAX_MERGED_PART_BYTES) {
                 batches.getLast().addAll(groups.getFirst());
             } else {
                 int storedIndex = storedIndexes.previousSetBit(endIndex);

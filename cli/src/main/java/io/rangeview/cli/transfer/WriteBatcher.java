@@ -59,6 +59,10 @@ final class WriteBatcher {
             List<BoundStatement> statements,
             LongFunction<CompletionStage<AsyncResultSet>> sender) {
         long countValueBytes() {
+            return countValueBytes(statements);
+        }
+
+        static long countValueBytes(List<BoundStatement> statements) {
             long byteCount = 0;
             for (BoundStatement statement : statements) {
                 for (ByteBuffer value : statement.getValues()) {

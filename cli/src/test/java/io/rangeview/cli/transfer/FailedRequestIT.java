@@ -244,6 +244,53 @@ class FailedRequestIT {
     }
 
     @Test
+    void importLeavesRoomInEachRequestForALargeStoredPredecessor() {
+        session.execute("CREATE TABLE k.labels (id int PRIMARY KEY, stops list<blob>)");
+        List<ByteBuffer> values = IntStream.range(0, 120)
+                .mapToObj(index ->
+                        ByteBuffer.allocate(index == 0 ? 2 << 20 : 16 << 10).putInt(0, index))
+                .toList();
+        session.execute("UPDATE k.labels USING TIMESTAMP 10 SET stops += ? WHERE id = 1", List.of(values.getFirst()));
+        TableLayout table = TableLayout.loadLayout(session, "k", "labels").withWriteTimeColumns();
+        List<Cell> cells = values.stream()
+                .map(value -> new Cell(null, value, 10L + value.getInt(0), TimeColumns.NO_EXPIRY))
+                .toList();
+        var maxRequestBytes = new AtomicLong();
+        RetryingSession target = interceptRequests(request -> {
+            maxRequestBytes.accumulateAndGet(request.computeSizeInBytes(session.getContext()), Math::max);
+            return false;
+        });
+
+        new CellWriter(target, table, true, new WriteBatcher(target, 1))
+                .mergeRow(new CellRow(KEY, Map.of(1, cells)), CellBinder.UNKNOWN_READ_MICROS)
+                .join();
+
+        assertThat(maxRequestBytes).hasValueBetween(2 << 20, 5 << 19);
+        assertThat(readStops("labels")).isEqualTo(values);
+    }
+
+    @Test
+    @ExpectedFailure(message = "above the limit of")
+    void importWritesAnElementThatExceedsTheRequestSizeTogetherWithItsPredecessor() {
+        session.execute("CREATE TABLE k.permits (id int PRIMARY KEY, stops list<blob>)");
+        List<Cell> cells = IntStream.range(0, 120)
+                .mapToObj(index -> new Cell(
+                        null, ByteBuffer.allocate(index < 2 ? 2 << 20 : 1), 10L + index, TimeColumns.NO_EXPIRY))
+                .toList();
+        session.execute(
+                "UPDATE k.permits USING TIMESTAMP 10 SET stops += ? WHERE id = 1",
+                List.of(ByteBuffer.allocate(2 << 20)));
+        TableLayout table = TableLayout.loadLayout(session, "k", "permits").withWriteTimeColumns();
+        var target = new RetryingSession(session, ProcessCluster.TIMEOUT);
+        var writer = new CellWriter(target, table, true, new WriteBatcher(target, 1));
+
+        assertThatCode(() -> writer.mergeRow(new CellRow(KEY, Map.of(1, cells)), CellBinder.UNKNOWN_READ_MICROS)
+                        .join())
+                .as("import of the second element")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void importReportsALongListWhoseRepeatedElementHasAnotherIndex() {
         assertThatThrownBy(() -> importAppends("detours", List.of(0, 0, -1), List.of(0, -1, 0), LONG_LIST_SIZE))
                 .hasCauseInstanceOf(UnfixableRowException.class)
