@@ -1,21 +1,22 @@
-# An idle node refused the write times of a large list
+# An idle node refuses the write times of a large list (open)
 
 Found by an independent model tester (transfer). `export --keep-writetime` failed for a list of 9 MB on a `512m` node, which
 0.2.0 exports.
 
 ## Cause
 
-The decoded reply counts five times its size. That alone exhausted the memory for results, and so refused the result of its
+The decoded reply counts five times its size. That alone exhausts the memory for results, and so refuses the result of its
 own request.
 
 ## Fix
 
-A decoded reply counts in full against other replies, and with at most an eighth of the limit against results.
+Counting at most an eighth of the limit against results fixed it, and was undone. Another independent model tester then
+stopped an idle `512m` node with one such read of a set of a million integers. A refusal is better than that crash.
 
 ## Test
 
-`PlanMemoryTest.selectsTheTimesOfALargeListOnAnIdleNode`.
+`PlanMemoryTest.selectsTheTimesOfALargeListOnAnIdleNode`, expected to fail.
 
 ## Cost
 
-Other results can grow while one such reply is decoded.
+None.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typeName the CQL name of its type
  * @param kind null if unknown
- * @param droppedAtMillis the coordinator's wall clock, for information only; 0 if unknown
+ * @param droppedAtMillis the cluster time, which the check for late writes compares with its log; 0 if unknown
  */
 public record DroppedColumn(String typeName, @Nullable ColumnKind kind, long droppedAtMillis) {
     /** Reads the JSON of release 0.1.0, which has only the type. */

@@ -184,7 +184,11 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                         openedScan.getChangeLog(),
                         environment.runtime().backgroundWorkers(),
                         isComplete -> {
-                            if (!isComplete && !thirdVoterIds.isEmpty()) {
+                            // Without a third voter, inconclusive audits report the wait, but not if an entry follows a
+                            // passed one.
+                            if (!isComplete
+                                    && (!thirdVoterIds.isEmpty()
+                                            || replica.getAuditResult() == ReplicaAudit.Result.PASSED)) {
                                 replica.getRaftGroup().reportWait(WaitCause.UNCONFIRMED_SOURCE, thirdVoterIds);
                             }
                             decision.accept(isComplete);

@@ -2,7 +2,6 @@ package io.rangeview.query.plan;
 
 import io.rangeview.request.PendingResultMemory;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that a node's unfinished results take together. Each may hold {@link #UNCOUNTED_BYTES} in any case,
@@ -12,13 +11,11 @@ import org.jspecify.annotations.Nullable;
 public final class ResultMemory {
     private static final long UNCOUNTED_BYTES = 8 << 10;
     private static final long MAX_MEDIUM_BYTES = 256 << 10;
-    private static final int DECODED_SHARE_DIVISOR = 8;
 
     private final long maxBytes;
     private final long hardLimitBytes;
     private final AtomicLong totalMediumBytes = new AtomicLong();
     private final AtomicLong totalLargeBytes = new AtomicLong();
-    private final AtomicLong excessDecodedBytes = new AtomicLong();
     private final PendingResultMemory readAheadMemory;
 
     /** {@code maxBytes} is each of the two limits. Results that are read ahead may take a further half of it. */
@@ -63,6 +60,11 @@ public final class ResultMemory {
             return exceedsLargeLimit(maxBytes) || exceedsMediumLimit(hardLimitBytes);
         }
 
+        /** As {@link #isExhausted}, for a result that may exceed the limit while it is alone. */
+        public boolean isExhaustedByOthers() {
+            return exceedsLargeLimit(maxBytes + getLargeBytes()) || exceedsMediumLimit(maxBytes);
+        }
+
         /** Returns whether state that cannot shrink must be refused. Pages stop growing well before, so they alone cause no refusal. */
         public boolean exceedsHardLimit() {
             return exceedsLargeLimit(hardLimitBytes) || exceedsMediumLimit(hardLimitBytes);
@@ -97,25 +99,5 @@ public final class ResultMemory {
     /** For what a scan holds between its reads. Thousands of scans can wait for one unavailable range. */
     public Reservation createScanReservation() {
         return new Reservation(UNCOUNTED_BYTES);
-    }
-
-    /**
-     * Reserves the decoded form of one reply and returns its release, or null if the other results and replies exceed the limit. Only
-     * a part of it counts against results, because the reply's own request must still build one.
-     */
-    public @Nullable Runnable tryReserveDecodedBytes(long byteCount) {
-        long excessBytes = Math.max(0, byteCount - MAX_MEDIUM_BYTES - maxBytes / DECODED_SHARE_DIVISOR);
-        Reservation reservation = createReservation();
-        reservation.addBytes(byteCount - excessBytes);
-        long otherExcessBytes = excessDecodedBytes.getAndAdd(excessBytes);
-        Runnable release = () -> {
-            reservation.releaseBytes();
-            excessDecodedBytes.addAndGet(-excessBytes);
-        };
-        if (reservation.exceedsLargeLimit(maxBytes + reservation.getLargeBytes() - otherExcessBytes)) {
-            release.run();
-            return null;
-        }
-        return release;
     }
 }

@@ -3,6 +3,7 @@ package io.rangeview.query.read;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.request.PendingResultMemory;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -113,10 +114,10 @@ final class RangeScanner {
 
     /** Many results can wait for that executor or be decoded in it at once, so a large row counts as held memory. */
     private void resumeInExecutor(ReadResult result) {
-        Runnable release = source.execution()
-                .resultMemory()
-                .tryReserveDecodedBytes(DECODED_BYTES_PER_BYTE * Math.max(0, result.rows().length - READ_AHEAD_BYTES));
-        if (release == null) {
+        ResultMemory.Reservation reservation = source.execution().resultMemory().createReservation();
+        reservation.addBytes(DECODED_BYTES_PER_BYTE * Math.max(0, result.rows().length - READ_AHEAD_BYTES));
+        if (reservation.isExhaustedByOthers()) {
+            reservation.releaseBytes();
             completion.completeExceptionally(new QueryException(
                     QueryException.Kind.OVERLOADED, "the node has no memory left to apply functions to a large row"));
             resumeScan();
@@ -124,7 +125,7 @@ final class RangeScanner {
         }
         source.execution().functionExecutor().execute(() -> {
             resumeScan();
-            release.run();
+            reservation.releaseBytes();
         });
     }
 

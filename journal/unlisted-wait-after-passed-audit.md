@@ -1,0 +1,23 @@
+# A range waited for an operator, and the status did not list it
+
+Found by the simulation (`mixed` seed 7200893, with `ledger`). One replica missed an update as another lost power and then needed a snapshot. The
+third sent none, for as long as the run lasted.
+
+## Cause
+
+The intact replica had passed its audit, but its check before each snapshot failed, apparently because of a later write
+without effect that no other voter could confirm. Without a third voter, only inconclusive audits reported a wait.
+
+## Fix
+
+`SnapshotSender` reports that wait too. The range still needs `recover-range --keep`, which then lost no write. A first
+attempt reported a mismatch instead, which expired between two snapshot requests.
+
+## Test
+
+`ClusterSimulationTest.statusListsARangeWhoseSourceCannotConfirmAnEntryAfterItsAudit` replays the seed. A change of its trace
+needs a new seed with this stall. It was not shown on real processes.
+
+## Cost
+
+None.
