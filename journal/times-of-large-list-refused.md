@@ -12,6 +12,7 @@ own request.
 
 Counting at most an eighth of the limit against results fixed it, and was undone. Another independent model tester then
 stopped an idle `512m` node with one such read of a set of a million integers. A refusal is better than that crash.
+Repeated runs showed [that crash](large-row-decoding-exhausts-heap.md) without the fix too, and did not establish that the fix makes it likelier.
 
 ## Test
 

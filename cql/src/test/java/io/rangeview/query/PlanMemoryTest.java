@@ -136,10 +136,7 @@ final class PlanMemoryTest {
     @Test
     @ExpectedFailure(message = "no memory left")
     void selectsTheTimesOfALargeListOnAnIdleNode() {
-        fixture.executeQuery("CREATE TABLE logs (id int PRIMARY KEY, lines list<text>)");
-        for (int index = 0; index < 3; index++) {
-            fixture.executeQuery("UPDATE logs SET lines += ['" + "a".repeat(900_000) + "'] WHERE id = 1");
-        }
+        createLargeList();
         var idleProcessor = new QueryProcessor(fixture.database, List.of(), true, fixture, 10 << 20, Runnable::run);
 
         var result = idleProcessor.executeQuery(
@@ -148,6 +145,22 @@ final class PlanMemoryTest {
                 fixture.client);
 
         assertThatCode(() -> fixture.waitForResult(result)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[tasks that decode the row]")
+    void decodesNoRowThatNeedsManyTimesTheResultMemory() {
+        createLargeList();
+        List<Runnable> tasks = new ArrayList<>();
+        var smallProcessor = new QueryProcessor(fixture.database, List.of(), true, fixture, 1 << 20, tasks::add);
+
+        var _ = smallProcessor.executeQuery(
+                "SELECT lines, writetime(lines), ttl(lines) FROM logs WHERE id = 1",
+                QueryOptions.DEFAULT,
+                fixture.client);
+        fixture.database.runPendingTasks();
+
+        assertThat(tasks).as("tasks that decode the row").isEmpty();
     }
 
     @Test
@@ -195,5 +208,12 @@ final class PlanMemoryTest {
 
     private static String formatBatch(String statements) {
         return "BEGIN UNLOGGED BATCH " + statements + " APPLY BATCH";
+    }
+
+    private void createLargeList() {
+        fixture.executeQuery("CREATE TABLE logs (id int PRIMARY KEY, lines list<text>)");
+        for (int index = 0; index < 3; index++) {
+            fixture.executeQuery("UPDATE logs SET lines += ['" + "a".repeat(900_000) + "'] WHERE id = 1");
+        }
     }
 }

@@ -21,6 +21,11 @@ public final class JsonEncoder {
     /** Escapes can make a string six times as long, so the length is checked after each part. */
     private static final int QUOTED_PART_LENGTH = 1 << 16;
 
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** The builder while it grows, and the copies of its text. */
+    private static final int HEAP_BYTES_PER_CHARACTER = 12;
+
     private final StringBuilder text = new StringBuilder();
     private final int maxLength;
 
@@ -30,7 +35,12 @@ public final class JsonEncoder {
 
     /** Returns a {@code text} value: the object that {@code SELECT JSON} gives for one row. */
     public static byte[] encodeRow(List<String> names, List<CqlType> types, List<byte @Nullable []> values) {
-        JsonEncoder encoder = new JsonEncoder(QueryLimits.MAX_RESULT_BYTES);
+        return encodeRow(names, types, values, HEAP_BYTES);
+    }
+
+    static byte[] encodeRow(List<String> names, List<CqlType> types, List<byte @Nullable []> values, long heapBytes) {
+        JsonEncoder encoder =
+                new JsonEncoder(Math.clamp(heapBytes / HEAP_BYTES_PER_CHARACTER, 0, QueryLimits.MAX_RESULT_BYTES));
         encoder.appendObject(names, types, values);
         return Values.encodeText(encoder.text.toString());
     }
