@@ -118,14 +118,25 @@ So the product can hide a storage error from clients, and we searched the node l
 
 ## Release 0.3.0
 
-All ran on one machine that other tests kept busy, at load averages of up to 170 on 32 cores.
+All ran on one machine. Except for the drills of b449abbc, other tests kept their cores busy, at load averages of up to 170 on 32 cores.
 
 | Build | Run | Result |
 | --- | --- | --- |
 | 01c6af7 | History checker | Failed: expired values from a change that was undone, and one row on two pages |
 | 858c329a | Chaos, seeds 770202 and 330802, 20 rounds each | Passed |
 | deddec2f | `scripts/simulate --first-seed 7000000 --count 1500` | Passed. No range needed `--keep`. A paging client has changed every trace, so seeds 6001085 and 6002630 no longer replay their stalls |
-| deddec2f | History checker, seed 664848, 600 s | As in [guarantees.md](../docs/guarantees.md#how-they-are-checked) |
+| deddec2f | History checker, seed 664848, 600 s | 18 kinds of fault, and no loss. 4 Java retries replaced a later write, and 119 writes failed during a resize |
 | 541b59d8 | `chaos --seed 880301 --shards 2 --rounds 10` | Passed |
 | 541b59d8 | `drill failover --rounds 6`, at 15,398 writes/s | Failed during the first two returns: 200,253 writes were `Overloaded`, and one took 4.5 s |
 | 541b59d8 and 0.2.0 | `drill failover --rounds 2 --rate 15400`, side by side | Both failed the first round: 513,000 failed requests against 178,000. In the second, 541b59d8 had a write of 1.6 s. Not repeated on an idle machine |
+| 20dcfb2e | History checker, seed 862419, 480 s | Failed: a node did not restart while its launcher was being rebuilt. Another ran out of heap after it had rejoined twice, which fa737a4d fixed. The seed passed on 55665484 |
+| 77a41a92 | History checker, twice | No loss. One run failed, because 321 of 864 view reads were refused without a fault, on cores that other clusters shared |
+| 77a41a92 | `drill failover --rounds 4`, at 22,876 writes/s | Failed: at a load average of over 100, the first node had copied fewer than half of its ranges after 180 s |
+| 8532a0d9 | `scripts/simulate --first-seed 7100000 --count 900` | Passed |
+| b449abbc | `drill failover --rounds 4`, at 34,182 writes/s, and `drill resize --nodes 6`, at 20,337. The nodes had 18 cores | Passed |
+| b449abbc | `drill hot-partitions --hub-rows 4000000 --rate 2000`, with 1,024 closure writes in flight | Passed, without a retry |
+| b449abbc | `drill failover --nodes 60 --rounds 2 --rate 1000 --rows 20000`, on `512m` nodes | Passed |
+| df849123 | `scripts/simulate --first-seed 7200000 --count 1500` | Seed 7200893 [failed](unlisted-wait-after-passed-audit.md) |
+| e48b4f02 | Seeds 7300000 to 7302499 | Passed |
+| af08b28e | History checker, seed 790945, 1,000 s | As in [guarantees.md](../docs/guarantees.md#how-they-are-checked) |
+| cf28c67f | `chaos --seed 990401 --shards 2 --rounds 10`; seeds 6001085 and 6002630 | Passed |

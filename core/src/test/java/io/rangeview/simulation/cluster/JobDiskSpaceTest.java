@@ -233,7 +233,10 @@ final class JobDiskSpaceTest {
                 .map(command -> rebuildView(soleCluster, command).state())
                 .toList();
 
-        assertThat(states).filteredOn(state -> state != JobState.DONE).hasSize(expectedRefusalCount);
+        assertThat(states)
+                .filteredOn(state -> state != JobState.DONE)
+                .hasSize(expectedRefusalCount)
+                .containsOnly(JobState.FAILED);
     }
 
     private static Job rebuildView(ScriptedCluster target) {
