@@ -58,6 +58,6 @@ A third model, which wrote none of these protocols, checked all arguments by rea
 | --- | --- |
 | A late speculative execution, first on its connection | **Did not hold.** The histories differ in the first attempt, whose timestamp is timely in one and 1 s old in the other. A range now takes the clock's lag from that attempt, and challenges the second (`ChallengedWriteTest`). The argument holds if the first attempt was late too. If the range has evicted it, a lag for each writer would still decide; that is not built |
 | A resend without a timestamp | A cost, not an impossibility. A challenge of every such write would double its round trips, and use up the retry that it needs after `Unavailable`. Challenging only a recently seen statement would catch most resends. Neither is built |
-| An added field | A cost too: refusing short values is never wrong |
+| An added field | A cost too: refusing short values is never wrong. The stored row is a signal, so a write that would erase the field is [now refused](../bugs/cql/prepared-marker-fields.md). Without a stored field, a refusal would stop ordinary work |
 | `move-node` on a copy | Holds for the command. The operator knows which history it is |
 | A line above a CSV header | The lines are equal, but a refusal is right in both, and `import` now gives one |

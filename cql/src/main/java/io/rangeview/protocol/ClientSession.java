@@ -270,7 +270,7 @@ final class ClientSession {
         }
         Driver driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
         requests.setDriver(driver, clientId != null);
-        client = client.withResultMetadataReading(driver != Driver.OTHER);
+        client = client.withDriverTraits(driver.getTraits());
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;
             return new Authenticate(Authenticator.CLASS_NAME);

@@ -1,5 +1,6 @@
 package io.rangeview.protocol;
 
+import io.rangeview.query.api.DriverTraits;
 import java.util.Locale;
 
 /** The drivers whose retries and default timestamps are known. */
@@ -21,6 +22,10 @@ enum Driver {
             return NODE;
         }
         return name.contains("python driver") ? PYTHON : OTHER;
+    }
+
+    DriverTraits getTraits() {
+        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON);
     }
 
     /** Returns whether its default timestamps increase even if its clock steps back. */

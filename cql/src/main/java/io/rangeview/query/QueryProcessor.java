@@ -191,7 +191,8 @@ public final class QueryProcessor {
         PlanMemory.Reservation planReservation = reservePlanMemory(statement, metadata);
         PreparedStatement description;
         try {
-            description = statement.describeStatement(metadata.schema(), planner, client.readsResultMetadata());
+            description = statement.describeStatement(
+                    metadata.schema(), planner, client.driverTraits().readsResultMetadata());
         } finally {
             planReservation.releaseBytes();
         }

@@ -4,6 +4,7 @@ import static io.rangeview.query.QueryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
@@ -13,6 +14,8 @@ import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A driver encodes an object by the field names that it got when it prepared the statement. */
 class AlteredMarkerTypeTest {
@@ -61,7 +64,6 @@ class AlteredMarkerTypeTest {
 
     /** The Python driver prepares again, but keeps its old fields, and so omits one that the application has set. */
     @Test
-    @ExpectedFailure(message = "[the added field]")
     void keepsAnAddedFieldThatTheDriverOmitsOrRefusesTheWrite() {
         fixture.executeQuery("ALTER TYPE size ADD height int");
         fixture.executeQuery("UPDATE books SET size = {width: 1, height: 2} WHERE id = 1");
@@ -78,9 +80,66 @@ class AlteredMarkerTypeTest {
                 .containsExactly(2);
     }
 
+    /** The value is never sent, and the request equals that of an application which does not know the field. */
+    @Test
+    @ExpectedFailure(message = "[the first value of the added field]")
+    void storesTheFirstValueOfAnAddedFieldThatTheDriverOmitsOrRefusesTheWrite() {
+        fixture.executeQuery("ALTER TYPE size ADD height int");
+        fixture.prepareStatement(UPDATE);
+
+        try {
+            fixture.executePrepared(statement, SIZE);
+        } catch (QueryException refusal) {
+            assertThat(refusal.getKind()).isEqualTo(Kind.INVALID);
+        }
+
+        assertThat(fixture.selectValues("SELECT size.height FROM books"))
+                .as("the first value of the added field")
+                .doesNotContainNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE shelves SET whole = ? WHERE id = 1 AND level = 1                            | true
+            UPDATE shelves SET whole = ? WHERE id = 1 AND level = 2                            | false
+            UPDATE shelves SET whole = ? WHERE id = 2 AND level = 1                            | false
+            UPDATE shelves SET whole = ? WHERE id IN (1, 2) AND level IN (1, 2)                | true
+            UPDATE shelves SET whole = ? WHERE id = 1 AND level = 1 IF EXISTS                  | true
+            INSERT INTO shelves (id, level, whole) VALUES (1, 1, ?)                            | true
+            INSERT INTO shelves (id, level, shared) VALUES (1, 3, ?)                           | true
+            BEGIN BATCH UPDATE shelves SET whole = ? WHERE id = 1 AND level = 1; APPLY BATCH   | true
+            UPDATE shelves SET slots[1] = ? WHERE id = 1 AND level = 1                         | true
+            UPDATE shelves SET slots[2] = ? WHERE id = 1 AND level = 1                         | false
+            UPDATE shelves SET slots = {2: ?} WHERE id = 1 AND level = 1                       | true
+            UPDATE shelves SET slots = slots + {1: ?} WHERE id = 1 AND level = 1               | true
+            UPDATE shelves SET slots = slots + {3: ?} WHERE id = 1 AND level = 1               | false
+            UPDATE shelves SET history = history + [?] WHERE id = 1 AND level = 1              | false
+            UPDATE shelves SET history[0] = ? WHERE id = 1 AND level = 1                       | true
+            UPDATE shelves SET whole = {width: 1}, slots[2] = ? WHERE id = 1 AND level = 1     | false
+            """)
+    void refusesOnlyAWriteThatWouldEraseAnOmittedField(String text, boolean isRefused) {
+        fixture.executeQuery("ALTER TYPE size ADD height int");
+        fixture.executeQuery("CREATE TABLE shelves (id int, level int, whole size, shared frozen<size> STATIC,"
+                + " slots map<int, frozen<size>>, history list<frozen<size>>, PRIMARY KEY (id, level))");
+        fixture.executeQuery("INSERT INTO shelves (id, level, whole, shared, slots, history)"
+                + " VALUES (1, 1, {height: 2}, {height: 2}, {1: {height: 2}, 2: {width: 1}}, [{height: 2}])");
+        fixture.executeQuery("INSERT INTO shelves (id, level, whole) VALUES (1, 2, {width: 1})");
+        List<?> previousRows = fixture.selectValues("SELECT JSON * FROM shelves");
+        PreparedStatement write = fixture.prepareStatement(text);
+
+        if (isRefused) {
+            assertRefused(() -> fixture.executePrepared(write, SIZE), Kind.INVALID, "would erase size.height");
+        } else {
+            fixture.executePrepared(write, SIZE);
+        }
+
+        assertThat(fixture.selectValues("SELECT JSON * FROM shelves").equals(previousRows))
+                .isEqualTo(isRefused);
+    }
+
     private void useClient(long writerId) {
         fixture.client = new ClientState("library", writerId, null)
                 .withSuperuser("admin")
-                .withResultMetadataReading(true);
+                .withDriverTraits(new DriverTraits(true, true));
     }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.query.api.BatchRequest;
+import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
@@ -159,7 +160,7 @@ class PreparedStatementTest {
 
     @Test
     void refusesAnOldStatementOfAKnownDriverAfterAnotherClientPreparedItForOtherTypes() {
-        fixture.client = fixture.client.withResultMetadataReading(true);
+        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false));
         PreparedStatement insert = fixture.prepareStatement(INSERT);
         fixture.executeQuery("DROP TABLE copies");
         fixture.executeQuery(CREATE_TABLE.replace("copy int", "copy float"));
@@ -180,7 +181,7 @@ class PreparedStatementTest {
     void keepsTheIdOfAKnownDriverAcrossAddedColumnsAndFieldsButNotAcrossANewType() {
         String select = "SELECT * FROM sized WHERE size = ? ALLOW FILTERING";
         String createTable = "CREATE TABLE sized (id int PRIMARY KEY, size frozen<size>)";
-        fixture.client = fixture.client.withResultMetadataReading(true);
+        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false));
         List.of("CREATE TYPE size (width int)", createTable).forEach(fixture::executeQuery);
         byte[] id = fixture.prepareStatement(select).id();
 

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param roleId tells that role from later ones of the same name
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  * @param origin of the request that is being executed
- * @param readsResultMetadata whether the driver is known to decode rows by the columns that each result states
  * @param address the IP address of the client, for the log
  */
 public record ClientState(
@@ -23,10 +22,10 @@ public record ClientState(
         long roleId,
         boolean isSuperuser,
         RequestOrigin origin,
-        boolean readsResultMetadata,
+        DriverTraits driverTraits,
         String address) {
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, false, "-");
+        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, DriverTraits.UNKNOWN, "-");
     }
 
     /** Returns the requirement that this client's role exists and has {@code grant}, or null unless it is a stored role. */
@@ -35,30 +34,26 @@ public record ClientState(
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(
-                newKeyspace, writerId, roleName, roleId, isSuperuser, origin, readsResultMetadata, address);
+        return new ClientState(newKeyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address);
     }
 
     public ClientState withAddress(String newAddress) {
-        return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, origin, readsResultMetadata, newAddress);
+        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, newAddress);
     }
 
     public ClientState withRole(String newRoleName, long newRoleId) {
-        return new ClientState(keyspace, writerId, newRoleName, newRoleId, false, origin, readsResultMetadata, address);
+        return new ClientState(keyspace, writerId, newRoleName, newRoleId, false, origin, driverTraits, address);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, readsResultMetadata, address);
+        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, driverTraits, address);
     }
 
     public ClientState withOrigin(RequestOrigin newOrigin) {
-        return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, readsResultMetadata, address);
+        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, driverTraits, address);
     }
 
-    public ClientState withResultMetadataReading(boolean nowReadsResultMetadata) {
-        return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, origin, nowReadsResultMetadata, address);
+    public ClientState withDriverTraits(DriverTraits newTraits) {
+        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, origin, newTraits, address);
     }
 }

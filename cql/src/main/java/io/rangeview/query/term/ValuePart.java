@@ -84,7 +84,8 @@ public record ValuePart(CqlType containerType, Term key, CqlType type, String na
         });
     }
 
-    private byte @Nullable [] findValue(byte[] container, byte[] keyValue) {
+    /** Returns this part of {@code container}, given the value of its key. */
+    public byte @Nullable [] findValue(byte[] container, byte[] keyValue) {
         if (containerType instanceof UserType userType) {
             return userType.decodeFields(container).get(findIndex(container, keyValue));
         }

@@ -132,7 +132,12 @@ public final class BatchPlan implements Plan {
                 execution.schemaVersion(), using.evaluateTimestamp(execution), conditionalWriter);
         return new ResendGuard(execution, writes, scopes)
                 .sendWrites(
-                        partitionWrites, hashedWrites -> dispatchWrites(execution.database(), hashedWrites, mutations));
+                        partitionWrites,
+                        hashedWrites -> OmittedFieldCheck.checkAndSend(
+                                execution,
+                                writes,
+                                scopes,
+                                () -> dispatchWrites(execution.database(), hashedWrites, mutations)));
     }
 
     private CompletableFuture<QueryResult> dispatchWrites(

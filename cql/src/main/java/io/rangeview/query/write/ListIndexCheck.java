@@ -2,23 +2,20 @@ package io.rangeview.query.write;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
-import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
-import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.table.read.ListUpdateResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -29,7 +26,7 @@ import java.util.function.Supplier;
  */
 final class ListIndexCheck {
     /** The updates that one statement makes to one list, of which at least one names an index. */
-    private record IndexUse(ReadRequest read, Column column, List<ElementUpdate> updates) {}
+    private record IndexUse(StoredCell cell, List<ElementUpdate> updates) {}
 
     private ListIndexCheck() {}
 
@@ -45,7 +42,7 @@ final class ListIndexCheck {
         }
         CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
         for (IndexUse use : uses) {
-            checks = checks.thenCompose(_ -> readList(database, use.read(), use.column()))
+            checks = checks.thenCompose(_ -> use.cell().readValue(database))
                     .thenAccept(values -> checkIndexes(use, values));
         }
         return checks.thenCompose(_ -> sender.get());
@@ -56,7 +53,7 @@ final class ListIndexCheck {
         List<IndexUse> uses = listUses(writes, tablesById);
         if (!uses.isEmpty()) {
             throw createInvalid("a logged batch of several partitions cannot change list "
-                    + uses.getFirst().column().name()
+                    + uses.getFirst().cell().column().name()
                     + " by index, because a concurrent write may remove that index; assign the whole list, or use an"
                     + " UNLOGGED batch or a batch of one partition");
         }
@@ -90,7 +87,10 @@ final class ListIndexCheck {
                 List<ElementUpdate> updates = upsert.elementUpdates().stream()
                         .filter(update -> update.columnId() == columnId)
                         .toList();
-                uses.add(new IndexUse(createRead(write, table, upsert.clustering(), column), column, updates));
+                uses.add(new IndexUse(
+                        StoredCell.locateCell(
+                                table, write.schemaVersion(), write.partitionKey(), upsert.clustering(), column),
+                        updates));
                 QueryLimits.checkLimit(
                         "the number of indexed lists in a write to several partitions",
                         uses.size(),
@@ -99,29 +99,11 @@ final class ListIndexCheck {
         }
     }
 
-    private static ReadRequest createRead(PartitionWrite write, Table table, List<byte[]> clustering, Column column) {
-        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, write.partitionKey(), clustering));
-        List<ReadRequest.Selector> selectors =
-                List.of(new ReadRequest.Selector(column.id(), ReadRequest.Selector.Kind.VALUE, column.isStatic()));
-        ReadRequest read = new ReadRequest(table.id(), write.schemaVersion(), keys, false, selectors, 1, false);
-        return column.isStatic() ? read.withStaticOnlyRows() : read;
-    }
-
-    private static CompletableFuture<List<byte[]>> readList(Database database, ReadRequest read, Column column) {
-        return database.read(read).thenCompose(result -> {
-            KeyRange remainingKeys = result.remainingKeys();
-            if (result.rowCount() == 0 && remainingKeys != null) {
-                return readList(database, read.withKeys(remainingKeys), column);
-            }
-            ByteReader row = new ByteReader(result.rows());
-            int length = result.rowCount() == 0 ? -1 : row.readInt();
-            return CompletableFuture.completedFuture(
-                    length < 0 ? List.of() : ((CollectionType) column.type()).decodeElements(row.readRaw(length)));
-        });
-    }
-
-    private static void checkIndexes(IndexUse use, List<byte[]> storedValues) {
-        ListUpdateResolver.resolveUpdates(use.column(), storedValues, use.updates(), error -> {
+    private static void checkIndexes(IndexUse use, Optional<byte[]> storedList) {
+        Column column = use.cell().column();
+        List<byte[]> storedValues =
+                storedList.map(((CollectionType) column.type())::decodeElements).orElse(List.of());
+        ListUpdateResolver.resolveUpdates(column, storedValues, use.updates(), error -> {
             throw createInvalid(error);
         });
     }

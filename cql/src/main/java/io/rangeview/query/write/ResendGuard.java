@@ -59,7 +59,7 @@ record ResendGuard(
         CompletableFuture<QueryResult> result = claim == null
                 ? sender.apply(hashedWrites)
                 : execution.database().write(claim).thenCompose(_ -> sender.apply(hashedWrites));
-        return writes.size() == 1 ? result : result.exceptionallyCompose(failure -> confirmRefusal(failure, writes));
+        return result.exceptionallyCompose(failure -> confirmRefusal(failure, writes));
     }
 
     private List<PartitionWrite> addResendHashes(List<PartitionWrite> writes) {
@@ -90,12 +90,13 @@ record ResendGuard(
                         || schema.isPlanStale(tableId, earlierSchema.version()));
     }
 
-    /** The checks of a write to several partitions can fail because its first attempt was applied. */
+    /** The checks that precede a write, and those of its other partitions, can fail although its first attempt was applied. */
     private CompletableFuture<QueryResult> confirmRefusal(Throwable failure, List<PartitionWrite> writes) {
         Throwable cause = Failures.getCause(failure);
-        boolean isInvalid =
-                (cause instanceof RequestException refusal && refusal.getKind() == RequestException.Kind.INVALID)
-                        || (cause instanceof QueryException error && error.getKind() == QueryException.Kind.INVALID);
+        boolean isInvalid = (writes.size() > 1
+                        && cause instanceof RequestException refusal
+                        && refusal.getKind() == RequestException.Kind.INVALID)
+                || (cause instanceof QueryException error && error.getKind() == QueryException.Kind.INVALID);
         if (!isInvalid) {
             return CompletableFuture.failedFuture(failure);
         }

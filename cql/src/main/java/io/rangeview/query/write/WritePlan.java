@@ -62,7 +62,13 @@ public final class WritePlan implements Plan {
             }
         }
         return new ResendGuard(execution, List.of(write), _ -> execution.scope())
-                .sendWrites(writes, hashedWrites -> sendWrites(execution.database(), hashedWrites, mutations));
+                .sendWrites(
+                        writes,
+                        hashedWrites -> OmittedFieldCheck.checkAndSend(
+                                execution,
+                                List.of(write),
+                                _ -> execution.scope(),
+                                () -> sendWrites(execution.database(), hashedWrites, mutations)));
     }
 
     private CompletableFuture<QueryResult> sendWrites(

@@ -1,0 +1,11 @@
+package io.rangeview.query.api;
+
+/**
+ * How a client's driver treats the metadata of a prepared statement.
+ *
+ * @param readsResultMetadata whether it is known to decode rows by the columns that each result states
+ * @param omitsUnknownFields whether it is known to drop the fields of a value that were added to its type after {@code PREPARE}
+ */
+public record DriverTraits(boolean readsResultMetadata, boolean omitsUnknownFields) {
+    public static final DriverTraits UNKNOWN = new DriverTraits(false, false);
+}
