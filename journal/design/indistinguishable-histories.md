@@ -22,7 +22,7 @@ The client has the missing information in all five, so a client library can remo
 
 | Case | First history | Second history | Consequence |
 | --- | --- | --- | --- |
-| Two late attempts with one timestamp | The driver answers a challenge with its resend | The application has gone on, and a second late attempt follows the challenge | The frames are equal, and no error makes a driver echo a value. Only `Unprepared` causes another message, but not for a text statement, and Python also sends that for a finished request. Drivers answer the other challenges once, so asking twice refuses every awaited write, and three attempts would pass it |
+| Two late attempts with one timestamp | The driver answers a challenge with its resend | The application has gone on, and a second late attempt follows the challenge | The frames are equal, and no error makes every retry policy echo a value. Python's default policy [echoes a consistency level](resent-writes.md#without-driver-timestamps-a-failed-attempt), which challenges do not use. Only `Unprepared` causes another message, but not for a text statement, and Python also sends that for a finished request. Drivers answer the other challenges once, so asking twice refuses every awaited write, and three attempts would pass it |
 | A late speculative execution of the stock Java driver, first on its connection | W is acknowledged and truncated, and its second execution arrives 1 s late | A client whose clock is 1 s slow repeats W after the `TRUNCATE`, and pipelines W2 to another node | The connection has no request by which to measure the delay. Applying is wrong in the first. In the second, a timeout refuses ordinary work, and a challenge gives W a timestamp above W2's, which reverses them without any fault |
 
 ## Nodes that cannot reach each other
@@ -57,7 +57,7 @@ A third model, which wrote none of these protocols, checked all arguments by rea
 | Case | Finding |
 | --- | --- |
 | A late speculative execution, first on its connection | **Did not hold.** The histories differ in the first attempt, whose timestamp is timely in one and 1 s old in the other. A range now takes the clock's lag from that attempt, and challenges the second (`ChallengedWriteTest`). The argument holds if the first attempt was late too. If the range has evicted it, a lag for each writer would still decide; that is not built |
-| A resend without a timestamp | A cost, not an impossibility. A challenge of every such write would double its round trips, and use up the retry that it needs after `Unavailable`. Challenging only a recently seen statement would catch most resends. Neither is built |
+| A resend without a timestamp | A cost, not an impossibility. A challenge of every such write would double its round trips, and use up the retry that it needs after `Unavailable`. Challenging only a recently seen statement [was tried](resent-writes.md#without-driver-timestamps-a-failed-attempt): it ends the duplicates, but fails the repeated writes of applications that turn retries off |
 | An added field | A cost too: refusing short values is never wrong. The stored row is a signal, so a write that would erase the field is [now refused](../bugs/cql/prepared-marker-fields.md). Without a stored field, a refusal would stop ordinary work |
 | `move-node` on a copy | Holds for the command. The operator knows which history it is |
 | A line above a CSV header | The lines are equal, but a refusal is right in both, and `import` now gives one |

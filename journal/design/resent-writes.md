@@ -43,3 +43,27 @@ test, no write was repeated or misreported, and 42 of 18,000 timed out.
   timeouts for equal statements in one microsecond.
 - A coordinator that refuses a resend as `Overloaded` cannot know that it is one. Answering `WriteTimeout` to every refused
   Python write would stop the driver from trying the next node, so that stays the driver's limit.
+
+## Without driver timestamps: a failed attempt
+
+With `use_client_timestamp = False`, a resend equals a repeated statement. A prototype hashed such writes without a time, and
+[challenged](late-attempts.md) one that changes a value if its range knew the hash or had evicted one like it. The default retry policy answers a challenge only in a first attempt.
+The commit "Prototype a challenge for repeated Python writes without timestamps" has the code and the script.
+
+Python 3.25 inserted rows with a clustering key from `now()` into one partition of three local nodes. Each figure is one run on a busy machine.
+
+| | 0.3.0 | Any equal request is the answer | The answer must echo a marker |
+| --- | --- | --- | --- |
+| The connection breaks under 300 distinct writes: rows | 600 | 300, all timed out | 300, all timed out |
+| The same with 300 identical writes | 600 | 2; 299 timed out | 1; all timed out |
+| No fault, 5,000 identical writes, 32 in flight: failures | 0 | **1,175** | 0 |
+| Their rate, writes/s | 4,882 | 2,229 | 2,028 |
+| No fault, `FallthroughRetryPolicy`, 300 identical writes: failures | 0 | **150** | **299** |
+| The same with 5,000 distinct writes, after 2,048 of which the range evicts | 0 | **2,951** | **2,951** |
+
+In the middle column, a new write took another one's challenge, whose answer was then challenged again. The marker fixes that: the driver's retry takes its consistency level from the error,
+so the node can choose an unusual one. We had believed that no error makes a driver echo a value.
+
+**It was not kept.** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
+Challenging only after the earlier connection has closed would miss a connection that has broken only at the client's end, and still refuse a script that runs twice.
+The two applications differ only in how they react to an error, and one of them shows every error to its caller.

@@ -94,11 +94,7 @@ public record ResendCheck(RangeState state) {
 
     /** A speculative execution answers a challenge even after its request has finished, but shows its delay. */
     private boolean mayBeFirstAttempt(WriteId id, WriteTimestamp timestamp) {
-        if (timestamp.attempt() == null) {
-            return timestamp.source() != WriteTimestamp.Source.DRIVER
-                    && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_5);
-        }
-        if (timestamp.issueTime().isDelayed() || mayBeForgotten(timestamp)) {
+        if (timestamp.attempt() == null || timestamp.issueTime().isDelayed() || mayBeForgotten(timestamp)) {
             return false;
         }
         RecentHashes hashes = state.getSessions().getAppliedHashes();
