@@ -4,6 +4,7 @@ parser grammar CqlSchema;
 schemaChange
     : createKeyspace | alterKeyspace | dropKeyspace
     | createTable | alterTable | createView | alterView | dropTable | truncate
+    | createIndex | dropIndex
     | createType | alterType | dropType
     ;
 
@@ -17,6 +18,13 @@ createView : CREATE MATERIALIZED VIEW ifNotExists? tableName AS select primaryKe
 alterView : ALTER MATERIALIZED VIEW ifExists? tableName alteration ;
 dropTable : DROP (TABLE | MATERIALIZED VIEW) ifExists? tableName ;
 truncate : TRUNCATE TABLE? tableName ;
+
+createIndex
+    : CREATE CUSTOM? INDEX ifNotExists? name=tableName? ON table=tableName '(' (indexTarget (',' indexTarget)*)? ')'
+      (USING className=constant)? (WITH properties)?
+    ;
+indexTarget : column=identifier | part=identifier '(' column=identifier ')' ;
+dropIndex : DROP INDEX ifExists? tableName ;
 
 createType : CREATE TYPE ifNotExists? tableName '(' columnDefinition (',' columnDefinition?)* ')' ;
 alterType : ALTER TYPE ifExists? tableName alteration ;

@@ -78,6 +78,7 @@ SELECT : 'select' ;
 SET : 'set' ;
 STATIC : 'static' ;
 STORAGE : 'storage' ;
+SWAP : 'swap' ;
 TABLE : 'table' | 'columnfamily' ;
 TABLES : 'tables' | 'columnfamilies' ;
 TIMESTAMP : 'timestamp' ;

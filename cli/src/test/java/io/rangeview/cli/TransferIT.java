@@ -286,7 +286,7 @@ class TransferIT {
     @Test
     void shellReportsEveryFailureWithContinueOnError() throws IOException {
         String script = """
-                CREATE INDEX ON k.all_types (c_date);
+                CREATE CUSTOM INDEX ON k.all_types (c_date) USING 'lucene';
                 CREATE TABLE k.hits (page text PRIMARY KEY, total counter);
                 CREATE TABLE k.later (id int PRIMARY KEY);
                 """;
@@ -294,7 +294,7 @@ class TransferIT {
         assertThat(runCommand("shell", "--continue-on-error", "-e", script)
                         .assertExitCode(1)
                         .errorOutput())
-                .contains("line 1: unsupported feature: secondary", "line 2: unsupported", "2 statements failed");
+                .contains("line 1: unsupported feature: custom index", "line 2: unsupported", "2 statements failed");
         assertThat(session.execute("SELECT * FROM k.later")).isEmpty();
     }
 

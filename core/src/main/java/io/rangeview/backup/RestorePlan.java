@@ -94,6 +94,10 @@ public final class RestorePlan {
             Table table = renameTable(sourceTable).withId(requireNonNull(stagedIds.get(sourceTable.id())));
             tables.add(checkName(table, schema));
             for (Table view : listSourceViews(sourceTable)) {
+                if (view.isIndex()) {
+                    tables.add(restoreIndex(view, nextId++, sourceTable, table, schema));
+                    continue;
+                }
                 String name = table.getQualifiedName().equals(sourceTable.getQualifiedName())
                         ? view.name()
                         : table.name() + "_" + view.name();
@@ -126,6 +130,16 @@ public final class RestorePlan {
         String name = requireNonNullElse(options.targetTable(), table.getQualifiedName());
         int dotIndex = name.indexOf('.');
         return table.withName(name.substring(0, dotIndex), name.substring(dotIndex + 1));
+    }
+
+    private static Table restoreIndex(Table index, int newId, Table sourceTable, Table table, Schema schema) {
+        boolean isRenamed = !table.getQualifiedName().equals(sourceTable.getQualifiedName());
+        String name = (isRenamed ? table.name() + "_" : "") + index.getIndex().name();
+        if (schema.findIndex(table.keyspace(), name) != null) {
+            throw createInvalid("index " + table.keyspace() + "." + name
+                    + " already exists; drop it, or restore the table under another name");
+        }
+        return index.moveIndex(newId, table, name);
     }
 
     private static Table checkName(Table table, Schema schema) {

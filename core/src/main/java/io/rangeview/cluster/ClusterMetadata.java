@@ -180,6 +180,14 @@ public record ClusterMetadata(
                 .anyMatch(job -> job.getKind() == kind && !job.state().isTerminal());
     }
 
+    /** Returns whether the first build of a view or index has not ended. */
+    public boolean hasUnfinishedBuild(int viewId) {
+        return jobs.stream()
+                .anyMatch(job -> job.getKind() == JobKind.BUILD
+                        && !job.state().isTerminal()
+                        && job.specification().containsView(viewId));
+    }
+
     /** Returns the next version, with {@code newSchema}. */
     public ClusterMetadata withSchema(Schema newSchema) {
         return new ClusterMetadata(

@@ -226,9 +226,7 @@ final class Call {
     /** Returns the error for giving up now. It says "not applied" only if that is certain. */
     RequestException createFailure(Schema schema) {
         Table table = schema.findTable(operation.getTableId());
-        String subject = table == null
-                ? "Range " + range
-                : "Range " + range + " of " + (table.isView() ? "view " : "table ") + table.getQualifiedName();
+        String subject = table == null ? "Range " + range : "Range " + range + " of " + table.describeTable();
         String cause = lastCause == null ? "no replica answered in time" : lastCause.getMessage();
         if (isOutcomeUnknown()) {
             return new RequestException(

@@ -214,6 +214,11 @@ public final class ClusterDatabase implements Database {
         return readWhenSynchronized(plannedRequest, MAX_CLOCK_POLL_COUNT);
     }
 
+    @Override
+    public void scheduleTask(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, task);
+    }
+
     /** The cluster time decides which values have expired. */
     private CompletableFuture<ReadResult> readWhenSynchronized(ReadRequest plannedRequest, int remainingPollCount) {
         if (clock.isSynchronized()) {

@@ -97,6 +97,9 @@ public interface Database {
      */
     CompletableFuture<ReadResult> read(ReadRequest request);
 
+    /** Runs {@code task} on an event loop after {@code delayNanos}. */
+    default void scheduleTask(long delayNanos, Runnable task) {}
+
     /** Releases the {@link ReadResult#snapshotIds} of a result, without waiting. If that fails, they expire. */
     default void releaseSnapshots(List<SnapshotId> snapshotIds) {}
 

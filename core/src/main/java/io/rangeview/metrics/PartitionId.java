@@ -44,6 +44,9 @@ public record PartitionId(int tableId, long token, byte[] keyPrefix) {
         try {
             byte[] plainKey = ViewBuckets.findBuckets(table) == null ? keyPrefix : ViewBuckets.toPlainKey(keyPrefix);
             plainToken = RowKeys.getToken(plainKey);
+            if (table.isIndex()) {
+                return "hash of the value = " + plainToken;
+            }
             ByteReader reader = new ByteReader(plainKey);
             reader.skip(RowKeys.TOKEN_PREFIX_BYTES);
             return KeyFormatter.formatPartitionKey(table, reader.readBytes());

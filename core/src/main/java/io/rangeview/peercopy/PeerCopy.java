@@ -318,10 +318,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     private boolean hasUnfinishedBuild() {
-        return environment.getMetadata().jobs().stream()
-                .anyMatch(job -> job.getKind() == JobKind.BUILD
-                        && !job.state().isTerminal()
-                        && job.specification().containsView(id.viewId()));
+        return environment.getMetadata().hasUnfinishedBuild(id.viewId());
     }
 
     private void finishIfComplete() {

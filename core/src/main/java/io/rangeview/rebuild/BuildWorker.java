@@ -38,7 +38,7 @@ public record BuildWorker(
         List<Integer> viewIds = job.specification().listViewIds(metadata.schema());
         // A first build may be paused, and serves no reads yet.
         List<Integer> awaitedViewIds = viewIds.stream()
-                .filter(viewId -> !job.isAutomatic() || !hasUnfinishedBuild(metadata, viewId))
+                .filter(viewId -> !job.isAutomatic() || !metadata.hasUnfinishedBuild(viewId))
                 .toList();
         BitSet heldRanges = metadata.findViewRanges(nodeId);
         BitSet builtRanges = job.getKind() == JobKind.BUILD ? heldRanges : findRangesInSlot(metadata, heldRanges);
@@ -152,13 +152,6 @@ public record BuildWorker(
         return viewIds.stream()
                 .allMatch(viewId -> viewRanges.stream()
                         .allMatch(range -> gate.getStatus(viewId, range).isReady()));
-    }
-
-    private static boolean hasUnfinishedBuild(ClusterMetadata metadata, int viewId) {
-        return metadata.jobs().stream()
-                .anyMatch(other -> other.getKind() == JobKind.BUILD
-                        && !other.state().isTerminal()
-                        && other.specification().containsView(viewId));
     }
 
     private JobProgress createProgress(boolean isFinished, TaskCounts counts, int taskCount) {

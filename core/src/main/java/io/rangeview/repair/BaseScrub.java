@@ -156,8 +156,7 @@ final class BaseScrub {
 
     private void addViewRows(RangeSchema schema, byte[] key, BaseRow row, ValueLoader loader, SegmentDigests digests) {
         for (ViewFunction view : schema.getViewsOf(RowKeys.getTableId(key))) {
-            ViewRow viewRow = view.deriveRow(key, row, loader);
-            if (viewRow != null) {
+            for (ViewRow viewRow : view.deriveRows(key, row, loader)) {
                 digests.addDelta(
                         view.getView().id(),
                         viewRow.getViewRange(replica.getKeyspace().layout()),

@@ -28,6 +28,7 @@ import java.util.List;
  * @param uncertaintySeconds how far the true time may be after {@code nowSeconds}. A read that depends on an expiry in between is refused
  * @param retention after which results a view read keeps its snapshots
  * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
+ * @param keyPrefixes unless empty, a forward read skips the keys that start with none of these. They are ascending, and none starts with another
  */
 public record ReadRequest(
         int tableId,
@@ -46,7 +47,8 @@ public record ReadRequest(
         long suspectedPauseMicros,
         long uncertaintySeconds,
         SnapshotRetention retention,
-        List<SnapshotId> snapshotIds)
+        List<SnapshotId> snapshotIds,
+        List<byte[]> keyPrefixes)
         implements Encodable {
     private static final SnapshotRetention[] RETENTIONS = SnapshotRetention.values();
 
@@ -75,6 +77,7 @@ public record ReadRequest(
                 0,
                 0,
                 SnapshotRetention.NEVER,
+                List.of(),
                 List.of());
     }
 
@@ -185,10 +188,20 @@ public record ReadRequest(
                 pauseMicros,
                 newUncertaintySeconds,
                 retention,
-                snapshotIds);
+                snapshotIds,
+                keyPrefixes);
     }
 
     public ReadRequest withSnapshots(SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds) {
+        return copyRequest(newRetention, newSnapshotIds, keyPrefixes);
+    }
+
+    public ReadRequest withKeyPrefixes(List<byte[]> newKeyPrefixes) {
+        return copyRequest(retention, snapshotIds, newKeyPrefixes);
+    }
+
+    private ReadRequest copyRequest(
+            SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds, List<byte[]> newKeyPrefixes) {
         return new ReadRequest(
                 tableId,
                 schemaVersion,
@@ -205,7 +218,8 @@ public record ReadRequest(
                 suspectedPauseMicros,
                 uncertaintySeconds,
                 newRetention,
-                newSnapshotIds);
+                newSnapshotIds,
+                newKeyPrefixes);
     }
 
     /** Returns whether the snapshots from which {@code result} was read must be retained. */
@@ -229,6 +243,7 @@ public record ReadRequest(
                 .writeVarLong(bucketCount);
         writer.writeBoolean(includesStaticOnlyRows).writeVarLong(nowSeconds).writeVarLong(suspectedPauseMicros);
         writer.writeVarLong(uncertaintySeconds).writeEnum(retention).writeList(snapshotIds, SnapshotId::writeTo);
+        writer.writeList(keyPrefixes, (prefix, output) -> output.writeBytes(prefix));
     }
 
     public static ReadRequest readFrom(ByteReader reader) {
@@ -248,7 +263,8 @@ public record ReadRequest(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readEnum(RETENTIONS),
-                reader.readList(SnapshotId::readFrom));
+                reader.readList(SnapshotId::readFrom),
+                reader.readList(ByteReader::readBytes));
     }
 
     private ReadRequest copyRequest(int newMaxResultBytes, boolean isNewSerial) {
@@ -268,7 +284,8 @@ public record ReadRequest(
                 suspectedPauseMicros,
                 uncertaintySeconds,
                 retention,
-                snapshotIds);
+                snapshotIds,
+                keyPrefixes);
     }
 
     private ReadRequest copyRequest(
@@ -289,6 +306,7 @@ public record ReadRequest(
                 suspectedPauseMicros,
                 uncertaintySeconds,
                 retention,
-                snapshotIds);
+                snapshotIds,
+                keyPrefixes);
     }
 }

@@ -2,6 +2,7 @@ package io.rangeview.schema;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -100,6 +101,18 @@ public final class RowKeys {
     /** Returns the partition prefix that {@code key} starts with. */
     public static byte[] getPartitionPrefix(byte[] key) {
         return Arrays.copyOf(key, getPartitionPrefixLength(key));
+    }
+
+    /** Returns the key of the static cells if {@code bound} is among a partition's rows, otherwise {@code bound}. A paging state can give any bytes. */
+    public static byte[] findPartitionStart(byte[] bound) {
+        try {
+            int tagOffset = bound.length <= TOKEN_PREFIX_BYTES ? 0 : getPartitionPrefixLength(bound);
+            return tagOffset > 0 && tagOffset < bound.length && bound[tagOffset] == ROW_TAG
+                    ? getStaticRowKey(bound)
+                    : bound;
+        } catch (DecodingException _) {
+            return bound;
+        }
     }
 
     public static int getTableId(byte[] key) {

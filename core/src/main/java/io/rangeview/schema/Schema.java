@@ -91,9 +91,11 @@ public final class Schema {
         return tables;
     }
 
-    /** Returns the tables and views that clients can see, which are all but the {@link StagedTables}. */
+    /** Returns the tables and views that clients can see, which are all but indexes and the {@link StagedTables}. */
     public List<Table> listNamedTables() {
-        return tables.stream().filter(table -> !StagedTables.isStaged(table)).toList();
+        return tables.stream()
+                .filter(table -> !StagedTables.isStaged(table) && !table.isIndex())
+                .toList();
     }
 
     public int nextTableId() {
@@ -138,12 +140,35 @@ public final class Schema {
         return stalenessDecreases;
     }
 
+    /** Returns the materialized views and the indexes. */
     public List<Table> getViews() {
         return views;
     }
 
     public List<Table> getViewsOf(int baseTableId) {
         return viewsByBaseTableId.getOrDefault(baseTableId, List.of());
+    }
+
+    public Table getBaseTable(Table view) {
+        return Objects.requireNonNull(
+                findTable(Objects.requireNonNull(view.view()).baseTableId()));
+    }
+
+    public List<Table> listIndexesOf(int baseTableId) {
+        return getViewsOf(baseTableId).stream().filter(Table::isIndex).toList();
+    }
+
+    public List<Table> listMaterializedViewsOf(int baseTableId) {
+        return getViewsOf(baseTableId).stream().filter(view -> !view.isIndex()).toList();
+    }
+
+    public @Nullable Table findIndex(String keyspace, String indexName) {
+        return views.stream()
+                .filter(view -> view.isIndex()
+                        && view.keyspace().equals(keyspace)
+                        && view.getIndex().name().equals(indexName))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the next version, with {@code newKeyspaces}. */
@@ -334,7 +359,7 @@ public final class Schema {
 
     private void indexTable(Table table) {
         tablesById.put(table.id(), table);
-        if (!StagedTables.isStaged(table)) {
+        if (!StagedTables.isStaged(table) && !table.isIndex()) {
             tablesByKeyspace
                     .computeIfAbsent(table.keyspace(), _ -> new HashMap<>())
                     .put(table.name(), table);

@@ -6,13 +6,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A base table or a materialized view.
+ * A base table, a materialized view, or the view that stores an index.
  *
  * @param staticColumns sorted by name; a view has none
  * @param regularColumns sorted by name
@@ -84,6 +85,28 @@ public record Table(
 
     public boolean isView() {
         return view != null;
+    }
+
+    public boolean isIndex() {
+        return view != null && view.index() != null;
+    }
+
+    /** Requires {@link #isIndex}. */
+    public IndexDefinition getIndex() {
+        return Objects.requireNonNull(Objects.requireNonNull(view).index());
+    }
+
+    /** Returns this index as one of {@code baseTable}, with {@code newId} and {@code indexName}. */
+    public Table moveIndex(int newId, Table baseTable, String indexName) {
+        ViewDefinition definition = Objects.requireNonNull(view);
+        return getIndex()
+                .withName(indexName)
+                .createView(newId, baseTable, definition.maxStalenessMillis(), definition.bucketCount());
+    }
+
+    /** Returns the kind and name for a message, as in {@code view library.books_by_author}. */
+    public String describeTable() {
+        return (view == null ? "table " : isIndex() ? "index " : "view ") + getQualifiedName();
     }
 
     public boolean hasCurrentFormat() {

@@ -1,8 +1,10 @@
 package io.rangeview.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a {@link Table} a view. A live base row has a view row if it matches every filter and none of the view's
@@ -14,6 +16,7 @@ import java.util.stream.Collectors;
  * @param bucketCount the number of ranges that each partition of the view is spread over, at least 1
  * @param referencesLargeCells whether large cells stay in the base table, where reads fetch them. That
  *     saves their copies, and costs the reads that select them. See journal/design/view-references.md
+ * @param index null for a materialized view
  */
 public record ViewDefinition(
         int baseTableId,
@@ -22,13 +25,34 @@ public record ViewDefinition(
         boolean includesAllColumns,
         long maxStalenessMillis,
         int bucketCount,
-        boolean referencesLargeCells) {
+        boolean referencesLargeCells,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IndexDefinition index) {
 
     public ViewDefinition {
         if (bucketCount < 1) {
             throw new IllegalArgumentException("bucketCount must be positive, got " + bucketCount);
         }
         filters = List.copyOf(filters);
+    }
+
+    /** Defines a materialized view. */
+    public ViewDefinition(
+            int baseTableId,
+            List<ColumnFilter> filters,
+            String whereClause,
+            boolean includesAllColumns,
+            long maxStalenessMillis,
+            int bucketCount,
+            boolean referencesLargeCells) {
+        this(
+                baseTableId,
+                filters,
+                whereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells,
+                null);
     }
 
     /** Defines a view with one bucket that copies large cells. */
@@ -49,7 +73,8 @@ public record ViewDefinition(
                 includesAllColumns,
                 maxStalenessMillis,
                 bucketCount,
-                referencesLargeCells);
+                referencesLargeCells,
+                index);
     }
 
     public ViewDefinition withMaxStalenessMillis(long newMaxStalenessMillis) {
@@ -60,7 +85,8 @@ public record ViewDefinition(
                 includesAllColumns,
                 newMaxStalenessMillis,
                 bucketCount,
-                referencesLargeCells);
+                referencesLargeCells,
+                index);
     }
 
     public ViewDefinition withFilters(List<ColumnFilter> newFilters, String newWhereClause) {
@@ -71,7 +97,8 @@ public record ViewDefinition(
                 includesAllColumns,
                 maxStalenessMillis,
                 bucketCount,
-                referencesLargeCells);
+                referencesLargeCells,
+                index);
     }
 
     /**

@@ -83,7 +83,9 @@ final class MetadataEvents {
             }
         }
         for (Table table : schema.listNamedTables()) {
-            definitions.put(new SchemaObject(SchemaChangeTarget.TABLE, table.keyspace(), table.name()), table);
+            definitions.put(
+                    new SchemaObject(SchemaChangeTarget.TABLE, table.keyspace(), table.name()),
+                    List.of(table, schema.listIndexesOf(table.id())));
         }
         return definitions;
     }

@@ -12,6 +12,7 @@ import io.rangeview.query.parse.ParsedStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.Failures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,9 @@ record StatementRecorder(Database database, RandomGenerator random) {
 
     private static String getObjectName(Statement statement) {
         return switch (statement) {
+            case SchemaStatement.CreateIndex create ->
+                "index " + new TableName(create.keyspace(), create.getPreferredName());
+            case SchemaStatement.DropIndex drop -> "index " + drop.index();
             case SchemaStatement.TableStatement table ->
                 "table " + table.keyspace() + "." + table.table().name();
             case SchemaStatement.TypeStatement type ->
@@ -104,6 +108,7 @@ record StatementRecorder(Database database, RandomGenerator random) {
     private static boolean isDestructive(Statement statement) {
         return statement instanceof SchemaStatement.Truncate
                 || statement instanceof SchemaStatement.DropTable
+                || statement instanceof SchemaStatement.DropIndex
                 || statement instanceof SchemaStatement.DropKeyspace;
     }
 }

@@ -152,8 +152,7 @@ final class AppliedRange {
         try (StoreIterator rows = RowStorage.scanRows(store, KEYSPACE.getRowKeys(view.getBaseTableId()))) {
             while (rows.next()) {
                 ValueLoader loader = ValueLoader.forStoredRow(store, rows.getKey());
-                ViewRow row = view.deriveRow(rows.getKey(), BaseRow.decodeLiveCells(rows.getValue()), loader);
-                if (row != null) {
+                for (ViewRow row : view.deriveRows(rows.getKey(), BaseRow.decodeLiveCells(rows.getValue()), loader)) {
                     RowMutation.createPut(row, List.of(), loader).addTo(writes);
                 }
             }

@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Role;
@@ -64,6 +65,11 @@ final class InMemoryDatabase implements Database {
 
     List<String> readWarnings = List.of();
     final List<String> awaitedViewNames = new ArrayList<>();
+
+    /** The tasks of {@link #scheduleTask}, which only a test runs. */
+    final List<Runnable> scheduledTasks = new ArrayList<>();
+
+    List<Job> jobs = List.of();
     int maxRowsPerRead = 3;
     Instant clusterTime = QueryFixture.NOW;
     long readResultBytes;
@@ -247,6 +253,11 @@ final class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void scheduleTask(long delayNanos, Runnable task) {
+        scheduledTasks.add(task);
+    }
+
+    @Override
     public void releaseSnapshots(List<SnapshotId> snapshotIds) {
         snapshotIds.forEach(range::releaseSnapshot);
     }
@@ -319,7 +330,7 @@ final class InMemoryDatabase implements Database {
                 List.of(),
                 List.of(),
                 schema,
-                List.of(),
+                jobs,
                 List.copyOf(roles.values()),
                 List.of(),
                 JobTotals.ZERO);

@@ -4,6 +4,7 @@ import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
@@ -14,6 +15,7 @@ import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.IndexFunction;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
@@ -144,7 +146,18 @@ final class ChangeRecorder {
         ViewInput newInput = new ViewInput(editor.getKey(), newRow, editor);
         RemovedKeyLimiter keyLimiter = new RemovedKeyLimiter(oldRow, editor);
         for (ViewFunction view : views) {
-            if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
+            IndexFunction indexFunction = view.getIndex();
+            if (indexFunction != null) {
+                if (changedColumnIds.get(indexFunction.getColumnId())) {
+                    indexFunction.visitChanges(
+                            editor.getKey(),
+                            oldRow,
+                            newRow,
+                            editor,
+                            (token, entry, isInsert) -> segmentChanges.add(
+                                    recordIndexChange(view.getView().id(), token, entry, isInsert)));
+                }
+            } else if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
                 ViewRow oldViewRow = view.deriveRow(oldInput);
                 ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, newInput);
                 if (newViewRow != null && (oldViewRow == null || !Arrays.equals(oldViewRow.key(), newViewRow.key()))) {
@@ -210,6 +223,23 @@ final class ChangeRecorder {
                     () -> RowMutation.createPut(newRow, List.of(), loader).withBaseKeyHash(view.hashBaseKey(baseKey));
             changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, newRow.key(), insert, newRow.computeHash()));
         }
+    }
+
+    private SegmentChange recordIndexChange(int indexId, long token, ViewRow entry, boolean isInsert) {
+        int viewRange = entry.getViewRange(layout);
+        deltas.addDelta(
+                index,
+                indexId,
+                viewRange,
+                () -> new RowMutation(entry.key(), isInsert ? entry.record() : null, List.of(), List.of()));
+        return isInsert
+                ? new SegmentChange(indexId, viewRange, entry.computeHash(), SegmentChange.Kind.INSERT, null)
+                : new SegmentChange(
+                        indexId,
+                        viewRange,
+                        -entry.computeHash(),
+                        SegmentChange.Kind.DELETE,
+                        Values.encodeBigint(token));
     }
 
     private SegmentChange recordDelta(

@@ -34,7 +34,10 @@ final class RemovedKeyLimiter {
     void limitKeys(ViewFunction view, List<SegmentChange> changes) {
         for (; checkedChangeCount < changes.size(); checkedChangeCount++) {
             SegmentChange change = changes.get(checkedChangeCount);
-            int keyBytes = change.removedKey() == null ? 0 : change.removedKey().length;
+            int keyBytes = change.removedKey() == null
+                            || change.viewId() != view.getView().id()
+                    ? 0
+                    : change.removedKey().length;
             if (keyBytes <= MAX_LOGGED_KEY_BYTES - loggedKeyBytes) {
                 loggedKeyBytes += keyBytes;
                 continue;

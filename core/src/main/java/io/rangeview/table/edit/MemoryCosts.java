@@ -132,6 +132,12 @@ public final class MemoryCosts {
         long byteCount = estimateOpenRow(key, row.getOldRecord(), row.getOldRow())
                 + 2 * estimateLoggedKey(key)
                 + SEGMENT_CHANGE_BYTES * views.size();
+        for (ViewFunction view : views) {
+            if (view.getIndex() != null) {
+                byteCount += (SEGMENT_CHANGE_BYTES + LOGGED_COPY_COUNT * Long.BYTES)
+                        * view.getIndex().estimateEntryCount(row.getOldRow());
+            }
+        }
         for (Cell cell : row.getOldRow().cells()) {
             if (cell.isLarge()) {
                 byteCount += CELL_BYTES + STORED_COPY_COUNT * LargeCellKeys.getKeyLength(key, cell.columnId());

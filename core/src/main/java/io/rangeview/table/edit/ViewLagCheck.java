@@ -16,16 +16,31 @@ public final class ViewLagCheck {
     public static @Nullable String findRefusalCause(PartitionEditor partition, BitSet viewRanges, RangeLayout layout) {
         for (RowEditor editor : partition.getRows()) {
             for (ViewFunction view : partition.getViews()) {
-                ViewRow oldRow = view.deriveRow(editor.getKey(), editor.getOldRow(), editor);
-                ViewRow newRow = view.deriveRow(editor.getKey(), editor.buildRow(), editor);
-                if (!areEqual(oldRow, newRow)
-                        && (isInRanges(oldRow, viewRanges, layout) || isInRanges(newRow, viewRanges, layout))) {
-                    return "it changes a range of view " + view.getView().getQualifiedName() + " whose replicas lag";
+                if (changesRanges(view, editor, viewRanges, layout)) {
+                    return "it changes a range of " + view.getView().describeTable() + " whose replicas lag";
                 }
             }
             editor.discardLoadedValues();
         }
         return null;
+    }
+
+    private static boolean changesRanges(ViewFunction view, RowEditor editor, BitSet viewRanges, RangeLayout layout) {
+        if (view.getIndex() != null) {
+            BitSet changedRanges = new BitSet();
+            view.getIndex()
+                    .visitChanges(
+                            editor.getKey(),
+                            editor.getOldRow(),
+                            editor.buildRow(),
+                            editor,
+                            (_, entry, _) -> changedRanges.set(entry.getViewRange(layout)));
+            return changedRanges.intersects(viewRanges);
+        }
+        ViewRow oldRow = view.deriveRow(editor.getKey(), editor.getOldRow(), editor);
+        ViewRow newRow = view.deriveRow(editor.getKey(), editor.buildRow(), editor);
+        return !areEqual(oldRow, newRow)
+                && (isInRanges(oldRow, viewRanges, layout) || isInRanges(newRow, viewRanges, layout));
     }
 
     private static boolean areEqual(@Nullable ViewRow first, @Nullable ViewRow second) {

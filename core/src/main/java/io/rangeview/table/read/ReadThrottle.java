@@ -40,6 +40,9 @@ public final class ReadThrottle {
     private static final int MAX_RUNNING_READS = 256;
     private static final int GUARANTEED_WAITING_READS = 8;
 
+    /** A read of more rows by their keys waits among the scans. */
+    private static final int MAX_POINT_READ_PREFIXES = 128;
+
     /** A value is copied from the store into a growing buffer, and from there into the result. */
     private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
 
@@ -270,7 +273,8 @@ public final class ReadThrottle {
      * a {@link RequestException} that the task throws.
      */
     public Read createRead(ReadRequest request, long deadlineNanos, Consumer<Reply> refusalCallback) {
-        if (request.isScan()) {
+        if (request.isScan()
+                && (request.keyPrefixes().isEmpty() || request.keyPrefixes().size() > MAX_POINT_READ_PREFIXES)) {
             return new Read(scanQueue, deadlineNanos, refusalCallback);
         }
         lastPartitionReadNanos = runtime.getNowNanos();

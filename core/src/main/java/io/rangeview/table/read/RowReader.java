@@ -70,8 +70,9 @@ public final class RowReader {
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;
-        try (StoreIterator iterator =
-                snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)) {
+        try (StoreIterator iterator = request.keyPrefixes().isEmpty()
+                ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
+                : new KeyPrefixIterator(snapshot, request)) {
             while (iterator.next()) {
                 int rowOffset = output.getLength();
                 if (boundary != null) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one function from a fully merged base row to its view row (invariant I4). Apply, catch-up, rebuild and scrub all
- * call it. Immutable.
+ * call it. Immutable. An index has any number of rows, which {@link #deriveRows} and {@link #getIndex} give.
  *
  * <p>Two base rows never share a view key. Base partitions differ by their keys' bytes, and clustering values by CQL
  * order. So if a base partition key column that has equivalent values is a clustering column of the view, each view key
@@ -46,11 +46,13 @@ public final class ViewFunction {
     private final boolean needsKeySuffix;
     private final boolean hasMutableClustering;
     private final @Nullable ViewBuckets buckets;
+    private final @Nullable IndexFunction indexFunction;
 
     public ViewFunction(Table baseTable, Table view) {
         this.view = view;
         this.definition = requireNonNull(view.view());
         this.buckets = ViewBuckets.findBuckets(view);
+        this.indexFunction = view.isIndex() ? new IndexFunction(baseTable, view) : null;
         view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
@@ -85,6 +87,11 @@ public final class ViewFunction {
         return view;
     }
 
+    /** Returns null for a materialized view. */
+    public @Nullable IndexFunction getIndex() {
+        return indexFunction;
+    }
+
     public int getBaseTableId() {
         return definition.baseTableId();
     }
@@ -100,6 +107,15 @@ public final class ViewFunction {
     /** Returns whether the view stores the value of a large cell of the column. */
     public boolean copiesLargeCell(int columnId) {
         return !definition.referencesLargeCells() && isSelectedColumn(columnId);
+    }
+
+    /** Returns the view row or the index entries of the base row at {@code baseKey}. */
+    public List<ViewRow> deriveRows(byte[] baseKey, BaseRow row, ValueLoader loader) {
+        if (indexFunction != null) {
+            return indexFunction.deriveEntries(baseKey, row, loader);
+        }
+        ViewRow viewRow = deriveRow(baseKey, row, loader);
+        return viewRow == null ? List.of() : List.of(viewRow);
     }
 
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
@@ -262,7 +278,7 @@ public final class ViewFunction {
         }
     }
 
-    private static void validateStoredValue(Column column, byte[] value) {
+    static void validateStoredValue(Column column, byte[] value) {
         try {
             column.type().validate(value);
         } catch (InvalidValueException exception) {

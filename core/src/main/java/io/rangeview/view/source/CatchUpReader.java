@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -196,18 +198,22 @@ final class CatchUpReader {
             }
             return value;
         };
-        ViewRow viewRow = row.isPresent
-                ? view.deriveRow(row.baseKey, BaseRow.decodeLiveCells(readRecord(snapshot, row)), loader)
-                : null;
+        List<ViewRow> viewRows = row.isPresent
+                ? view.deriveRows(row.baseKey, BaseRow.decodeLiveCells(readRecord(snapshot, row)), loader)
+                : List.of();
+        Set<byte[]> currentKeys = new TreeSet<>(Arrays::compareUnsigned);
+        viewRows.forEach(viewRow -> currentKeys.add(viewRow.key()));
         List<RowMutation> mutations = new ArrayList<>(row.removedKeys.size() + 1);
         for (byte[] removedKey : row.removedKeys) {
-            if (viewRow == null || !Arrays.equals(removedKey, viewRow.key())) {
+            if (!currentKeys.contains(removedKey)) {
                 mutations.add(RowMutation.createDelete(removedKey, largeColumnIds));
             }
         }
-        if (viewRow != null && viewRanges.get(viewRow.getViewRange(keyspace.layout()))) {
-            mutations.add(row.largeColumns.createMutation(
-                    viewRow.key(), viewRow.record(), viewRow.cells(), largeColumnIds, loader));
+        for (ViewRow viewRow : viewRows) {
+            if (viewRanges.get(viewRow.getViewRange(keyspace.layout()))) {
+                mutations.add(row.largeColumns.createMutation(
+                        viewRow.key(), viewRow.record(), viewRow.cells(), largeColumnIds, loader));
+            }
         }
         return mutations;
     }

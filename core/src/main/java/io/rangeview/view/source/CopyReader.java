@@ -203,8 +203,7 @@ final class CopyReader {
         digestsByStartKey.merge(digestsByStartKey.floorKey(key), Hashes.hashRow(key, record), Long::sum);
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
         for (ViewFunction view : views) {
-            ViewRow row = view.deriveRow(key, baseRow, loader);
-            if (row != null) {
+            for (ViewRow row : view.deriveRows(key, baseRow, loader)) {
                 distributeRow(view, key, row, loader);
             }
         }

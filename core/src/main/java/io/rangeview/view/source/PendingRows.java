@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The base rows whose changes one catching-up feed has not been sent, merged over all scanned change log entries, in the
@@ -21,7 +23,8 @@ import java.util.Set;
  *
  * <p>Invariant: under each view key, the subscriber holds the state of one index from the feed's cursor to its
  * high-water mark. So it may hold a row under each key that the row left up to the initial high-water mark, and under
- * the key that the row had there, or when it was last sent. It never holds a key that the row entered later.
+ * the key that the row had there, or when it was last sent. It never holds a key that the row entered later. In an index of a collection, a
+ * row has many keys at once. Each key that it left is then deleted, and all its entries are sent if it has gained any.
  *
  * <p>Once the rows take three quarters of {@code maxBytes}, no further entry adds one, but the scan goes on for those that
  * are pending. The cursor then stops before the first omitted change, and a new instance continues from there. The last
@@ -169,16 +172,27 @@ final class PendingRows {
             rowsByKey.put(key, row);
             rowBytes += ROW_OVERHEAD_BYTES + row.baseKey.length;
         }
-        byte[] removedKey = change.hasDerivedKey()
-                ? view.deriveKey(rowChange.rowKey(), rowChange.oldKeyValues())
-                : change.removedKey();
+        byte[] removedKey = findRemovedKey(rowChange, change, view);
         if (removedKey != null && !row.hasChangedKey && allRemovedKeys.add(ByteBuffer.wrap(removedKey))) {
             row.removedKeys.add(removedKey);
             removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
+        }
+        if (view.getIndex() != null && view.getIndex().isMultiValued()) {
+            row.isPresent |= removedKey == null;
+            return;
         }
         boolean isUpdate = change.kind() == SegmentChange.Kind.UPDATE;
         row.hasChangedKey |= !isUpdate && index > initialHighWaterMark;
         row.largeColumns = isUpdate ? row.largeColumns.addColumns(rowChange.largeColumns()) : ColumnMask.ALL;
         row.isPresent = change.kind() != SegmentChange.Kind.DELETE;
+    }
+
+    private static byte @Nullable [] findRemovedKey(RowChange rowChange, SegmentChange change, ViewFunction view) {
+        if (view.getIndex() != null && change.removedKey() != null) {
+            return view.getIndex().deriveKey(Values.decodeInteger(change.removedKey()), rowChange.rowKey());
+        }
+        return change.hasDerivedKey()
+                ? view.deriveKey(rowChange.rowKey(), rowChange.oldKeyValues())
+                : change.removedKey();
     }
 }

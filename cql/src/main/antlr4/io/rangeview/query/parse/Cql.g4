@@ -26,8 +26,7 @@ statement
 
 // The parser stops after these tokens.
 unsupportedPrefix
-    : (CREATE | DROP) CUSTOM? INDEX                             # indexPrefix
-    | (CREATE (OR REPLACE)? | DROP) (FUNCTION | AGGREGATE)      # functionPrefix
+    : (CREATE (OR REPLACE)? | DROP) (FUNCTION | AGGREGATE)      # functionPrefix
     | (CREATE | ALTER | DROP) (TRIGGER | USER)                  # objectPrefix
     | LIST (ALL | PERMISSIONS | SELECT | MODIFY | USERS)        # listPrefix
     ;
@@ -119,5 +118,5 @@ identifier
     | CUSTOM | DEFAULT | DISTINCT | EXISTS | FILTERING | FULL | FUNCTION | FUNCTIONS | GROUP | INTERNALS | JSON
     | KEY | KEYSPACES | LIKE | LIST | MERGE | NORECURSIVE | OF | ONLY | PARTITION | PER | PERMISSIONS | READTIME | RENAME | REPLACE
     | ROLE | ROLES | STATIC | STORAGE | TABLES | TIMESTAMP | TRIGGER | TTL | TYPE | TYPES | UNLOGGED | UNSET
-    | USER | USERS | VALUES
+    | SWAP | USER | USERS | VALUES
     ;

@@ -107,6 +107,8 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
             case CreateView create -> ViewChanges.createView(schema, create);
             case AlterView alter -> ViewChanges.alterView(schema, alter);
             case DropTable drop -> TableChanges.dropTable(schema, drop);
+            case SchemaStatement.CreateIndex create -> IndexChanges.createIndex(schema, create);
+            case SchemaStatement.DropIndex drop -> IndexChanges.dropIndex(schema, drop);
             case Truncate truncate -> TableChanges.truncateTable(schema, truncate);
             case CreateType create -> TypeChanges.createType(schema, create);
             case AlterType alter -> TypeChanges.alterType(schema, alter);
@@ -131,6 +133,17 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
                         kind, ChangeTarget.TABLE, keyspace, table.table().name(), warnings);
             case TypeStatement type ->
                 new SchemaChange(kind, ChangeTarget.TYPE, keyspace, type.type().name(), warnings);
+            case SchemaStatement.DropIndex drop -> {
+                Table index = metadata.schema().findIndex(keyspace, drop.index().name());
+                yield index == null
+                        ? new SchemaChange(kind, ChangeTarget.KEYSPACE, keyspace, null, warnings)
+                        : new SchemaChange(
+                                kind,
+                                ChangeTarget.TABLE,
+                                keyspace,
+                                metadata.schema().getBaseTable(index).name(),
+                                warnings);
+            }
             default -> new SchemaChange(kind, ChangeTarget.KEYSPACE, keyspace, null, warnings);
         };
     }
@@ -151,6 +164,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     private Schema checkLimits(Schema schema) {
         if (statement instanceof DropKeyspace
                 || statement instanceof DropTable
+                || statement instanceof SchemaStatement.DropIndex
                 || statement instanceof DropType
                 || statement instanceof Truncate) {
             return schema;

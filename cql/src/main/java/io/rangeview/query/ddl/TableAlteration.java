@@ -112,6 +112,10 @@ final class TableAlteration {
             throw createInvalid("cannot drop primary key column " + name);
         }
         for (Table view : views) {
+            if (view.isIndex() && view.getIndex().columnId() == column.id()) {
+                throw createInvalid("cannot drop column " + name + " before its index "
+                        + view.getIndex().name());
+            }
             if (view.findColumn(name) != null
                     || getDefinition(view).filters().stream().anyMatch(filter -> filter.columnId() == column.id())) {
                 throw createInvalid("cannot drop column " + name + " before view " + view.name() + ", which uses it");

@@ -60,13 +60,15 @@ final class TableChanges {
                             ? name + " is a materialized view; use DROP MATERIALIZED VIEW"
                             : name + " is a base table; use DROP TABLE");
         }
-        List<String> viewNames =
-                schema.getViewsOf(table.id()).stream().map(Table::name).toList();
+        List<String> viewNames = schema.listMaterializedViewsOf(table.id()).stream()
+                .map(Table::name)
+                .toList();
         if (!viewNames.isEmpty()) {
             throw createInvalid("cannot drop table " + name + " before its materialized views " + viewNames);
         }
         return schema.withTables(schema.tables().stream()
-                .filter(other -> other.id() != table.id())
+                .filter(other -> other.id() != table.id()
+                        && !schema.getViewsOf(table.id()).contains(other))
                 .toList());
     }
 

@@ -162,7 +162,7 @@ public final class TableOptions {
         return view;
     }
 
-    private static long parseMaxStalenessMillis(Property property) {
+    static long parseMaxStalenessMillis(Property property) {
         String text = PropertyValues.getText(property);
         Expression.Literal literal =
                 new Expression.Literal(Expression.LiteralKind.DURATION, text.matches("[0-9]+") ? text + "s" : text);

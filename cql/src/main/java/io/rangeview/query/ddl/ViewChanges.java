@@ -106,9 +106,15 @@ final class ViewChanges {
         if (baseTable.isView()) {
             throw createInvalid("a materialized view cannot select from the view " + statement.baseTable());
         }
-        int viewCount = schema.getViewsOf(baseTable.id()).size() + 1;
-        QueryLimits.checkLimit("the number of views of a table", viewCount, QueryLimits.MAX_VIEWS_PER_TABLE);
+        checkViewCount(schema, baseTable);
         return baseTable;
+    }
+
+    /** Requires that {@code baseTable} can have one more view or index. */
+    static void checkViewCount(Schema schema, Table baseTable) {
+        int viewCount = schema.getViewsOf(baseTable.id()).size() + 1;
+        QueryLimits.checkLimit(
+                "the number of views of a table, including its indexes,", viewCount, QueryLimits.MAX_VIEWS_PER_TABLE);
     }
 
     /** The view's key columns are selected implicitly. */

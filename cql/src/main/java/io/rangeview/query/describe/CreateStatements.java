@@ -3,10 +3,13 @@ package io.rangeview.query.describe;
 import static io.rangeview.schema.Names.formatName;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.query.ddl.IndexChanges;
 import io.rangeview.query.ddl.KeyspaceChanges;
+import io.rangeview.query.ddl.OptionText;
 import io.rangeview.query.ddl.TableOptions;
 import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -54,6 +57,14 @@ final class CreateStatements {
                         : INDENT + "WHERE " + ViewFilterText.formatStoredFilters(definition, schema))
                 + INDENT + formatPrimaryKey(view)
                 + formatOptions(view, INDENT) + ";";
+    }
+
+    static String formatIndex(IndexDefinition index, Table baseTable) {
+        return (index.isStorageAttached() ? "CREATE CUSTOM INDEX " : "CREATE INDEX ") + formatName(index.name())
+                + " ON " + formatQualifiedName(baseTable.keyspace(), baseTable.name())
+                + " (" + IndexChanges.formatTarget(index, baseTable) + ")"
+                + (index.className() == null ? "" : " USING " + OptionText.quoteText(index.className()))
+                + (index.options().isEmpty() ? "" : " WITH OPTIONS = " + OptionText.formatMap(index.options())) + ";";
     }
 
     /** Returns a comment, so that a dump that includes system keyspaces still loads. */

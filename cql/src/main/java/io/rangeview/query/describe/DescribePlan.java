@@ -21,6 +21,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -101,13 +102,14 @@ public final class DescribePlan implements Plan {
                         schema,
                         "materialized view");
             case TYPE -> selectByName(selectKind(selectKeyspace(objects, keyspace), Kind.TYPE), schema, "type");
-            case INDEX, FUNCTION, AGGREGATE ->
+            case INDEX -> selectByName(selectKind(selectKeyspace(objects, keyspace), Kind.INDEX), schema, "index");
+            case FUNCTION, AGGREGATE ->
                 throw createMissingError(statement.target().name().toLowerCase(Locale.ROOT));
             case ANY -> selectAnyObject(objects, schema, keyspace);
         };
     }
 
-    /** As in Cassandra, an unqualified name is a keyspace if there is one, and otherwise a table or view. */
+    /** As in Cassandra, an unqualified name is a keyspace if there is one, and otherwise a table, view or index. */
     private List<SchemaObject> selectAnyObject(List<SchemaObject> objects, Schema schema, @Nullable String keyspace) {
         boolean isKeyspace =
                 objects.stream().anyMatch(object -> object.keyspace().equals(statement.name()));
@@ -115,16 +117,16 @@ public final class DescribePlan implements Plan {
             return selectKeyspace(objects, statement.name());
         }
         List<SchemaObject> tablesAndViews = selectKeyspace(objects, keyspace).stream()
-                .filter(object -> object.kind() == Kind.TABLE || object.kind() == Kind.MATERIALIZED_VIEW)
+                .filter(object -> object.kind() != Kind.KEYSPACE && object.kind() != Kind.TYPE)
                 .toList();
         return selectByName(tablesAndViews, schema, "table or view");
     }
 
-    /** Returns the object that the statement names, followed by its views. */
+    /** Returns the object that the statement names, followed by its indexes and views. A table or view hides an index of its name. */
     private List<SchemaObject> selectByName(List<SchemaObject> objects, Schema schema, String description) {
         SchemaObject object = objects.stream()
                 .filter(candidate -> candidate.name().equals(statement.name()))
-                .findFirst()
+                .min(Comparator.comparing(candidate -> candidate.kind() == Kind.INDEX))
                 .orElseThrow(() -> createMissingError(description));
         Table table = object.kind() == Kind.TABLE ? schema.findTable(object.keyspace(), object.name()) : null;
         return table == null ? List.of(object) : SchemaObject.listTableAndViews(table, schema);

@@ -2,6 +2,7 @@ package io.rangeview.query.describe;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -13,13 +14,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** A keyspace, user type, table or view, with the statement that creates it. */
+/** A keyspace, user type, table, index or view, with the statement that creates it. */
 record SchemaObject(String keyspace, Kind kind, String name, Supplier<String> createStatement) {
     /** In lower case, these are the values of the result column {@code type}. */
     enum Kind {
         KEYSPACE,
         TYPE,
         TABLE,
+        INDEX,
         MATERIALIZED_VIEW
     }
 
@@ -49,7 +51,12 @@ record SchemaObject(String keyspace, Kind kind, String name, Supplier<String> cr
         List<SchemaObject> objects = new ArrayList<>();
         objects.add(new SchemaObject(
                 table.keyspace(), Kind.TABLE, table.name(), () -> CreateStatements.formatTable(table)));
-        for (Table view : sortByName(schema.getViewsOf(table.id()))) {
+        for (Table view : sortByName(schema.listIndexesOf(table.id()))) {
+            IndexDefinition index = view.getIndex();
+            objects.add(new SchemaObject(
+                    view.keyspace(), Kind.INDEX, index.name(), () -> CreateStatements.formatIndex(index, table)));
+        }
+        for (Table view : sortByName(schema.listMaterializedViewsOf(table.id()))) {
             objects.add(new SchemaObject(
                     view.keyspace(),
                     Kind.MATERIALIZED_VIEW,

@@ -51,7 +51,8 @@ final class RelationBuilder {
         CqlParser.OperatorContext operator = context.operator();
         if (operator == null) {
             if (context.LIKE() != null) {
-                throw createUnsupported("LIKE; use a slice of a clustering column");
+                throw createUnsupported(
+                        "LIKE and other text search; use a slice of a clustering column, or index a set of words");
             }
             if (context.IS() != null) {
                 return context.NOT() == null ? Operator.IS_NULL : Operator.IS_NOT_NULL;

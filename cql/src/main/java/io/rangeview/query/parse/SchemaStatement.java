@@ -1,6 +1,7 @@
 package io.rangeview.query.parse;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the schema. {@code isConditional} means {@code IF EXISTS} or {@code IF NOT EXISTS}. */
 public sealed interface SchemaStatement extends Statement {
@@ -81,6 +82,33 @@ public sealed interface SchemaStatement extends Statement {
     record DropTable(TableName table, boolean isConditional, boolean isView) implements TableStatement {}
 
     record Truncate(TableName table) implements TableStatement {}
+
+    /**
+     * @param name null if the statement gives none
+     * @param part the function around the column, such as {@code keys}, or null
+     * @param className the text of the {@code USING} clause, or null
+     */
+    record CreateIndex(
+            TableName table,
+            boolean isConditional,
+            @Nullable String name,
+            String columnName,
+            @Nullable String part,
+            @Nullable String className,
+            List<Property> properties)
+            implements TableStatement {
+        /** Returns the given name, or the one that Cassandra tries first. */
+        public String getPreferredName() {
+            return name != null ? name : (table.name() + "_" + columnName + "_idx").replaceAll("\\W", "");
+        }
+    }
+
+    record DropIndex(TableName index, boolean isConditional) implements SchemaStatement {
+        @Override
+        public String keyspace() {
+            return index.keyspace();
+        }
+    }
 
     record CreateType(TableName type, boolean isConditional, List<ColumnDefinition> fields) implements TypeStatement {}
 

@@ -45,6 +45,10 @@ final class SchemaStatementBuilder {
                         expressions.buildTableName(context.tableName()),
                         context.ifExists() != null,
                         context.VIEW() != null);
+            case CqlParser.CreateIndexContext context -> buildCreateIndex(context);
+            case CqlParser.DropIndexContext context ->
+                new SchemaStatement.DropIndex(
+                        expressions.buildTableName(context.tableName()), context.ifExists() != null);
             case CqlParser.TruncateContext context ->
                 new SchemaStatement.Truncate(expressions.buildTableName(context.tableName()));
             case CqlParser.AlterKeyspaceContext context ->
@@ -144,6 +148,35 @@ final class SchemaStatementBuilder {
         if (select.FILTERING() != null) {
             throw createUnsupported("ALLOW FILTERING in a materialized view; its filters do not need it");
         }
+    }
+
+    private SchemaStatement buildCreateIndex(CqlParser.CreateIndexContext context) {
+        TableName table = expressions.buildTableName(context.table);
+        if (context.name != null
+                && context.name.keyspace != null
+                && !buildIdentifier(context.name.keyspace).equals(table.keyspace())) {
+            throw createInvalid("an index must be in the keyspace of its table " + table);
+        }
+        if (context.indexTarget().size() != 1) {
+            throw createInvalid("an index must have exactly one column, got "
+                    + context.indexTarget().size() + "; create one for each column, or a materialized view");
+        }
+        if (context.CUSTOM() != null && context.className == null) {
+            throw createInvalid("CREATE CUSTOM INDEX needs a USING clause");
+        }
+        CqlParser.IndexTargetContext target = context.indexTarget().getFirst();
+        return new SchemaStatement.CreateIndex(
+                table,
+                context.ifNotExists() != null,
+                context.name == null ? null : buildIdentifier(context.name.name),
+                buildIdentifier(target.column),
+                target.part == null ? null : buildIdentifier(target.part),
+                context.className == null
+                        ? null
+                        : buildLiteral(context.className).text(),
+                context.properties() == null
+                        ? List.of()
+                        : buildProperties(context.properties().property()));
     }
 
     private SchemaStatement buildAlterView(CqlParser.AlterViewContext context) {

@@ -90,7 +90,6 @@ public final class StatementParser {
 
     private static String getFeatureName(CqlParser.UnsupportedPrefixContext prefix) {
         return switch (prefix) {
-            case CqlParser.IndexPrefixContext _ -> UnsupportedFeatures.INDEXES;
             case CqlParser.FunctionPrefixContext _ -> UnsupportedFeatures.USER_FUNCTIONS;
             case CqlParser.ListPrefixContext _ -> "LIST PERMISSIONS and LIST USERS; use LIST ROLES";
             case CqlParser.ObjectPrefixContext object

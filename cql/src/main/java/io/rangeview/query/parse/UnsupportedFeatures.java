@@ -5,7 +5,8 @@ public final class UnsupportedFeatures {
     public static final String COUNTERS =
             "counters; insert one row for each event and use COUNT or SUM, or update a bigint with an IF condition";
     public static final String USER_FUNCTIONS = "user-defined functions and aggregates; compute in the client";
-    public static final String INDEXES = "secondary indexes; use a materialized view";
+    public static final String TEXT_SEARCH =
+            "text search; an index matches whole values, so store the normalized text or a set of its words";
 
     private UnsupportedFeatures() {}
 }

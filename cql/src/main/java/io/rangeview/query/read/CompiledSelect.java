@@ -17,9 +17,10 @@ import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** The clauses of a {@code SELECT}, checked against one table. Immutable once constructed. */
+/** The clauses of a {@code SELECT}, checked against one table. Thread-safe. */
 final class CompiledSelect {
     final Table table;
 
@@ -37,6 +38,7 @@ final class CompiledSelect {
     final RowLimit partitionLimit;
     final RowLimit limit;
     final boolean isDistinct;
+    final boolean allowsFiltering;
     final List<ColumnSpecification> variables;
 
     /** Whether every row that is read is one result row, so that reads can have exact limits and need no keys. */
@@ -46,6 +48,9 @@ final class CompiledSelect {
     final boolean isPassThrough;
 
     final boolean isComputeBound;
+
+    /** Whether the table has proved too large to scan while an index builds. This is the only state that an execution changes. */
+    final AtomicBoolean hasExceededScanLimit = new AtomicBoolean();
 
     /** As in Cassandra, a restriction of a clustering column excludes partitions that have only static values. */
     final boolean includesStaticOnlyRows;
@@ -73,12 +78,17 @@ final class CompiledSelect {
         selection = SelectionCompiler.compileSelectors(statement, compiler, layout);
         List<Column> selectedColumns = List.copyOf(layout.getColumns());
         restrictions = ReadRestrictions.compileRelations(
-                statement.relations(), isStored ? filtering : Filtering.ONLY, compiler, compiler.withRowSource(layout));
+                statement.relations(),
+                isStored ? filtering : Filtering.ONLY,
+                schema.listIndexesOf(table.id()),
+                compiler,
+                compiler.withRowSource(layout));
         grouping = Grouping.compileGroupBy(statement.groupBy(), selection, restrictions, compiler);
         order = RowOrder.compileOrderings(statement.orderings(), restrictions, compiler);
         partitionLimit = RowLimit.compileLimit(statement.partitionLimit(), "PER PARTITION LIMIT", compiler);
         limit = RowLimit.compileLimit(statement.limit(), "LIMIT", compiler);
         isDistinct = statement.isDistinct();
+        allowsFiltering = statement.allowsFiltering();
         variables = compiler.getVariables();
         includesStaticOnlyRows = table.hasStaticColumns() && !restrictions.restrictsColumnOfKind(ColumnKind.CLUSTERING);
         keepsEveryRow =

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class PageSnapshots {
 
     private final Database database;
+    private Function<ReadRequest, CompletableFuture<ReadResult>> reader;
     private final List<SnapshotId> startIds;
     private final SnapshotRetention startRetention;
     private final Function<ReadRequest, SnapshotRetention> retentionRule;
@@ -28,6 +29,12 @@ final class PageSnapshots {
     /** Creates the snapshots of a page that shares none with other pages. */
     PageSnapshots(Database database) {
         this(database, List.of(), SnapshotRetention.NEVER, ReadRequest::retention);
+    }
+
+    /** As {@link #PageSnapshots(Database)}, with a {@code reader} that passes each read to {@code database}. */
+    PageSnapshots(Database database, Function<ReadRequest, CompletableFuture<ReadResult>> reader) {
+        this(database);
+        this.reader = reader;
     }
 
     /**
@@ -41,6 +48,7 @@ final class PageSnapshots {
             SnapshotRetention startRetention,
             Function<ReadRequest, SnapshotRetention> retentionRule) {
         this.database = database;
+        this.reader = database::read;
         this.startIds = startIds;
         this.startRetention = startRetention;
         this.retentionRule = retentionRule;
@@ -59,7 +67,7 @@ final class PageSnapshots {
 
         return startTokenKeys != null && startTokenKeys.contains(read.keys().start())
                 ? readUpTo(startTokenKeys.end(), read)
-                : database.read(read);
+                : reader.apply(read);
     }
 
     void releaseSnapshots(List<SnapshotId> ids) {
@@ -86,9 +94,9 @@ final class PageSnapshots {
     private CompletableFuture<ReadResult> readUpTo(byte[] endKey, ReadRequest request) {
         KeyRange keys = request.keys();
         if (!keys.contains(endKey)) {
-            return database.read(request);
+            return reader.apply(request);
         }
-        return database.read(request.withKeys(keys.withEnd(endKey))).thenApply(result -> {
+        return reader.apply(request.withKeys(keys.withEnd(endKey))).thenApply(result -> {
             KeyRange remainingKeys = result.remainingKeys();
             return result.withRemainingKeys(keys.withStart(remainingKeys == null ? endKey : remainingKeys.start()));
         });

@@ -55,7 +55,7 @@ final class ProcessingSink implements RowSink {
             }
         }
         memory.setGroupBytes(processor.countGroupBytes(), RangeScanner.isAdmittedAsLarge(select, result));
-        boolean shouldContinue = processor.hasOpenGroup() || !(output.isFull() || output.isDue());
+        boolean shouldContinue = shouldContinue();
         if (result.remainingKeys() == null) {
             return shouldContinue ? Progress.CONTINUE : Progress.STOP;
         }
@@ -64,6 +64,15 @@ final class ProcessingSink implements RowSink {
             return new Progress(shouldContinue, null);
         }
         return skipPartition(shouldContinue, lastRow);
+    }
+
+    /** Returns whether the page needs further rows after a whole result. */
+    boolean shouldContinue() {
+        return processor.hasOpenGroup() || !(output.isFull() || output.isDue());
+    }
+
+    void addWarnings(List<String> warnings) {
+        output.addWarnings(warnings);
     }
 
     /** Where rows move, a page ends before a partition of which it has no row, because a boundary within it could be crossed. */

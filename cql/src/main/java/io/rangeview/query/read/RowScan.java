@@ -25,15 +25,21 @@ final class RowScan {
 
     /** Scans from {@code start}, or from the first key. The result is the position of the unread keys, if any. */
     CompletableFuture<Optional<ScanPosition>> scanRanges(List<KeyRange> ranges, @Nullable ScanPosition start) {
+        return scanRanges(ranges, start, null);
+    }
+
+    /** With {@code batch}, the first candidates from {@code start} on, it reads only the rows that an index names. */
+    CompletableFuture<Optional<ScanPosition>> scanRanges(
+            List<KeyRange> ranges, @Nullable ScanPosition start, IndexScanner.@Nullable Batch batch) {
         CompiledSelect select = source.select();
         ScanMemory memory = new ScanMemory(source.execution().resultMemory());
         ViewDefinition view = select.table.view();
-        memory.addKeyRanges(ranges, view == null ? 1 : view.bucketCount());
+        memory.addKeyRanges(batch == null ? ranges : List.of(), view == null ? 1 : view.bucketCount());
         if (processor != null) {
             memory.addFilterBytes(processor.getFilterBytes());
         }
         try {
-            return startScan(ranges, start, memory).whenComplete((_, _) -> memory.releaseBytes());
+            return startScan(ranges, start, batch, memory).whenComplete((_, _) -> memory.releaseBytes());
         } catch (RuntimeException failure) {
             memory.releaseBytes();
             throw failure;
@@ -41,15 +47,24 @@ final class RowScan {
     }
 
     private CompletableFuture<Optional<ScanPosition>> startScan(
-            List<KeyRange> ranges, @Nullable ScanPosition start, ScanMemory memory) {
+            List<KeyRange> ranges,
+            @Nullable ScanPosition start,
+            IndexScanner.@Nullable Batch batch,
+            ScanMemory memory) {
         CompiledSelect select = source.select();
         RowSink sink = processor == null
                 ? new CopyingSink(select.layout, output)
                 : new ProcessingSink(select, processor, output, memory);
-        CompletableFuture<Optional<ScanPosition>> scan = ranges.isEmpty()
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : new RangeScanner(source, ranges, sink)
-                        .scanFrom(start == null ? new ScanPosition(0, ranges.getFirst()) : start);
+        CompletableFuture<Optional<ScanPosition>> scan;
+        if (ranges.isEmpty()) {
+            scan = CompletableFuture.completedFuture(Optional.empty());
+        } else if (batch != null && sink instanceof ProcessingSink filteringSink) {
+            scan = new IndexScanner(source, batch.lookup(), ranges, filteringSink, memory)
+                    .scanFrom(batch.keys(), batch.candidates());
+        } else {
+            scan = new RangeScanner(source, ranges, sink)
+                    .scanFrom(start == null ? new ScanPosition(0, ranges.getFirst()) : start);
+        }
         return processor == null
                 ? scan
                 : scan.thenApply(end -> {

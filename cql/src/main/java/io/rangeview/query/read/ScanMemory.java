@@ -3,6 +3,7 @@ package io.rangeview.query.read;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.schema.KeyRange;
+import java.util.Collection;
 import java.util.List;
 
 /** Counts in the {@link ResultMemory} what a scan holds between its reads besides its page. Calls must not overlap. */
@@ -11,6 +12,7 @@ final class ScanMemory {
 
     private final ResultMemory.Reservation reservation;
     private long groupBytes;
+    private long candidateBytes;
 
     ScanMemory(ResultMemory memory) {
         this.reservation = memory.createScanReservation();
@@ -44,6 +46,18 @@ final class ScanMemory {
             if (!isAdmitted) {
                 checkLimit();
             }
+        }
+    }
+
+    /** Takes the current candidates of an index. The greatest size stays counted. */
+    void setCandidateKeys(Collection<byte[]> keys) {
+        long byteCount = keys.stream()
+                .mapToLong(key -> key.length + KEY_RANGE_OVERHEAD_BYTES)
+                .sum();
+        if (byteCount > candidateBytes) {
+            reservation.addBytes(byteCount - candidateBytes);
+            candidateBytes = byteCount;
+            checkLimit();
         }
     }
 

@@ -8,14 +8,10 @@ import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.RangeLayout;
-import io.rangeview.schema.RowKeys;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
@@ -82,18 +78,9 @@ record StoredTableReader(CompiledSelect select) {
 
     /** Splits the selected tokens at the boundaries of token ranges, so that the parts can be read concurrently. */
     private List<KeyRange> evaluateScanRanges(Execution execution, Scope scope) {
-        KeyRange keys = select.restrictions.keys().evaluateTokenRange(scope);
-        RangeLayout layout = execution.database().getMetadata().getLayout();
-        List<KeyRange> ranges = new ArrayList<>();
-        for (int range = layout.getRange(RowKeys.getToken(keys.start())); range < layout.rangeCount(); range++) {
-            KeyRange part =
-                    RowKeys.getKeyRange(select.table.id(), layout, range).intersect(keys);
-            if (part.isEmpty()) {
-                break;
-            }
-            ranges.add(part);
-        }
-        return ranges;
+        return new TokenRangeKeys(
+                select.restrictions.keys().evaluateTokenRange(scope),
+                execution.database().getMetadata().getLayout());
     }
 
     private CompletableFuture<QueryResult> scanRanges(
@@ -112,11 +99,11 @@ record StoredTableReader(CompiledSelect select) {
         PartitionProgress progress = state == null ? PartitionProgress.NONE : state.partition();
         long startNanos = execution.clock().getMonotonicNanos();
 
-        Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner = snapshots -> {
+        IndexedPageReader.PageScanner scanner = (snapshots, batch) -> {
             PageBuilder rows = new PageBuilder(select, execution, pageRowLimit, isPaged);
             RowScan scan =
                     new RowScan(new RangeScanner.Source(select, execution, startNanos, snapshots), progress, rows);
-            return scan.scanRanges(ranges, start)
+            return scan.scanRanges(ranges, start, batch)
                     .whenComplete((_, failure) -> {
                         if (failure != null) {
                             rows.releaseMemory();
@@ -128,12 +115,23 @@ record StoredTableReader(CompiledSelect select) {
                             scan.getPartitionProgress(),
                             null));
         };
-        CompletableFuture<ScannedPage> scannedPage =
-                (isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()
-                        ? new MovingRowPager(
-                                        select, execution, ranges, state, pageRowLimit < remainingRowCount, scanner)
-                                .readPage()
-                        : scanner.apply(new PageSnapshots(execution.database()));
+        CompletableFuture<ScannedPage> scannedPage;
+        if ((isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()) {
+            scannedPage = new MovingRowPager(
+                            select,
+                            execution,
+                            ranges,
+                            state,
+                            pageRowLimit < remainingRowCount,
+                            snapshots -> scanner.scanPage(snapshots, null))
+                    .readPage();
+        } else if (select.restrictions.usesIndex() && !ranges.isEmpty()) {
+            KeyRange keys = (start == null ? ranges.getFirst() : start.remainingKeys())
+                    .withEnd(ranges.getLast().end());
+            scannedPage = IndexedPageReader.readPage(select, execution, keys, pageRowLimit, scanner);
+        } else {
+            scannedPage = scanner.scanPage(new PageSnapshots(execution.database()), null);
+        }
 
         return scannedPage.thenApply(page -> buildResult(page, rowLimit - remainingRowCount, keyTimeMicros.get()));
     }

@@ -1,7 +1,5 @@
 package io.rangeview.query.restriction;
 
-import static io.rangeview.query.api.QueryException.createInvalid;
-
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Relation;
@@ -20,11 +18,16 @@ import java.util.Set;
 /**
  * The {@code WHERE} clause of a {@code SELECT}: the restrictions that select key ranges, and filters for the others.
  *
+ * @param indexedFilters those of {@code filters} that have an index, once for each index
  * @param restrictedColumns the columns of all restrictions except those of the token
  * @param singleValuedColumns the columns that have the same value in all selected rows, whatever is bound
  */
 public record ReadRestrictions(
-        KeyRestrictions keys, List<RowFilter> filters, Set<Column> restrictedColumns, Set<Column> singleValuedColumns) {
+        KeyRestrictions keys,
+        List<RowFilter> filters,
+        List<IndexedFilter> indexedFilters,
+        Set<Column> restrictedColumns,
+        Set<Column> singleValuedColumns) {
     /** Whether restrictions may become filters. */
     public enum Filtering {
         REFUSED,
@@ -35,10 +38,16 @@ public record ReadRestrictions(
 
     /** {@code rowCompiler} reads columns, and {@code compiler} does not. */
     public static ReadRestrictions compileRelations(
-            List<Relation> relations, Filtering filtering, TermCompiler compiler, TermCompiler rowCompiler) {
+            List<Relation> relations,
+            Filtering filtering,
+            List<Table> indexes,
+            TermCompiler compiler,
+            TermCompiler rowCompiler) {
         checkConflicts(relations, compiler);
         List<Relation> keyRelations = new ArrayList<>();
         List<RowFilter> filters = new ArrayList<>();
+        List<IndexedFilter> indexedFilters = new ArrayList<>(0);
+        FilteringCheck filteringCheck = new FilteringCheck(compiler.getTable(), indexes);
         Set<Column> restrictedColumns = new HashSet<>();
         Set<Column> singleValuedColumns = new HashSet<>();
         Set<String> keyStarts = filtering == Filtering.ONLY ? Set.of() : findKeyStarts(relations, compiler.getTable());
@@ -55,17 +64,27 @@ public record ReadRestrictions(
             }
             if (isComparison(relation) && keyStarts.contains(columns.getFirst().name())) {
                 keyRelations.add(relation);
-            } else if (filtering == Filtering.REFUSED) {
-                throw createInvalid("the restriction of " + String.join(", ", relation.columnNames())
-                        + " needs ALLOW FILTERING, which reads every candidate row; a key restriction has = or IN on"
-                        + " the whole partition key and on a prefix of the clustering columns, and may slice the next");
+            } else if (filtering == Filtering.REFUSED && indexes.isEmpty()) {
+                throw FilteringCheck.createError(relation);
             } else {
                 QueryLimits.checkLimit("the number of filters", filters.size() + 1L, QueryLimits.MAX_FILTER_COUNT);
                 filters.add(RowFilter.compileRelation(relation, compiler, rowCompiler));
+                List<IndexedFilter> matches =
+                        IndexedFilter.matchIndexes(relation, filters.getLast(), compiler.getTable(), indexes);
+                indexedFilters.addAll(matches);
+                if (filtering == Filtering.REFUSED) {
+                    filteringCheck.addFilter(relation, matches);
+                }
             }
         }
         KeyRestrictions keys = RestrictionCompiler.compileForRead(keyRelations, compiler);
-        return new ReadRestrictions(keys, filters, restrictedColumns, singleValuedColumns);
+        filteringCheck.checkFilters(keys.hasPartitionKey());
+        return new ReadRestrictions(keys, filters, indexedFilters, restrictedColumns, singleValuedColumns);
+    }
+
+    /** Returns whether an index selects the rows. The rows of given partitions are filtered instead, which waits for no proof. */
+    public boolean usesIndex() {
+        return !indexedFilters.isEmpty() && !keys.hasPartitionKey();
     }
 
     public boolean restrictsColumnOfKind(ColumnKind kind) {
@@ -97,7 +116,7 @@ public record ReadRestrictions(
         return hasWholeColumns && relation.operator().selectsKeys();
     }
 
-    private static boolean hasSingleValue(Relation relation) {
+    static boolean hasSingleValue(Relation relation) {
         boolean isShortList = relation.operator() == Operator.IN
                 && relation.operand() instanceof Expression.Tuple list
                 && list.elements().size() == 1;

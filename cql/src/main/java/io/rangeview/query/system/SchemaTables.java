@@ -4,10 +4,12 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.EffectiveReplication;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.VirtualTable;
+import io.rangeview.query.ddl.IndexChanges;
 import io.rangeview.query.ddl.RecordedOption;
 import io.rangeview.query.ddl.TableOptions;
 import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -61,6 +64,12 @@ final class SchemaTables {
                 .addRegular("int", TableOptions.BUCKETS)
                 .addRegular("boolean", "include_all_columns")
                 .buildTable(this::readViewRows));
+        tables.add(defineTable("indexes")
+                .addClustering("text", "table_name", "index_name")
+                .addRegular("text", "kind")
+                .addRegular(TEXT_MAP, "options")
+                .enableRefresh(database)
+                .buildTable(this::readIndexRows));
         tables.add(defineTable("types")
                 .addClustering("text", "type_name")
                 .addRegular(TEXT_LIST, "field_names", "field_types")
@@ -78,11 +87,6 @@ final class SchemaTables {
     /** Returns the tables of features that Rangeview lacks. A driver discards the whole schema if one query fails. */
     private static List<VirtualTable> createEmptyTables() {
         return List.of(
-                defineTable("indexes")
-                        .addClustering("text", "table_name", "index_name")
-                        .addRegular("text", "kind")
-                        .addRegular(TEXT_MAP, "options")
-                        .buildEmptyTable(),
                 defineTable("column_masks")
                         .addClustering("text", "table_name", "column_name")
                         .addRegular("frozen<list<boolean>>", "function_argument_nulls")
@@ -182,6 +186,29 @@ final class SchemaTables {
             }
         }
         return rows;
+    }
+
+    private List<SystemRow> readIndexRows() {
+        Schema schema = database.getMetadata().schema();
+        return schema.getViews().stream()
+                .filter(Table::isIndex)
+                .sorted(NAME_ORDER)
+                .map(view -> describeIndex(view.getIndex(), schema.getBaseTable(view)))
+                .toList();
+    }
+
+    private static SystemRow describeIndex(IndexDefinition index, Table baseTable) {
+        Map<String, String> options = new TreeMap<>(index.options());
+        options.put("target", IndexChanges.formatTarget(index, baseTable));
+        if (index.className() != null) {
+            options.put("class_name", index.className());
+        }
+        return new SystemRow()
+                .putText("keyspace_name", baseTable.keyspace())
+                .putText("table_name", baseTable.name())
+                .putText("index_name", index.name())
+                .putText("kind", index.isStorageAttached() ? "CUSTOM" : "COMPOSITES")
+                .putTextMap("options", options);
     }
 
     private static List<Table> listTables(ClusterMetadata metadata) {

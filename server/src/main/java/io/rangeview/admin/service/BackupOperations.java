@@ -101,7 +101,7 @@ final class BackupOperations {
             if (oldSchema.findTable(view.id()) == null) {
                 QueryLimits.checkLimit(
                         "the length of the view name " + view.name(),
-                        view.name().length(),
+                        (view.isIndex() ? view.getIndex().name() : view.name()).length(),
                         QueryLimits.MAX_TABLE_NAME_LENGTH);
             }
         }

@@ -12,7 +12,6 @@ import io.rangeview.cluster.MemberState;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
-import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.Planner;
@@ -482,10 +481,7 @@ final class ClusterStatusBuilder {
     }
 
     private boolean isBuilding(Table view) {
-        return metadata.jobs().stream()
-                .anyMatch(job -> job.getKind() == JobKind.BUILD
-                        && !job.state().isTerminal()
-                        && job.specification().containsView(view.id()));
+        return metadata.hasUnfinishedBuild(view.id());
     }
 
     private String getAddress(long nodeId) {

@@ -127,6 +127,13 @@ final class JobOperations {
                 return view.id();
             }
         }
+        for (Table view : views) {
+            if (view.isIndex()
+                    && qualifiedName.equals(
+                            view.keyspace() + "." + view.getIndex().name())) {
+                return view.id();
+            }
+        }
         List<String> names = views.stream().map(Table::getQualifiedName).toList();
         throw new AdminException(HTTP_NOT_FOUND, "view " + qualifiedName + " does not exist; the views are " + names);
     }

@@ -1,0 +1,63 @@
+package io.rangeview.coordinator.read;
+
+import io.rangeview.request.ReadRequest;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/**
+ * The result of an {@link IndexLookup}: every base row before {@code endKey} that matches starts with one of {@code keyPrefixes}.
+ *
+ * @param keyPrefixes the keys of rows, or the prefixes of partitions, in unsigned order
+ */
+public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, List<String> warnings) {
+    /** Orders the results for the same keys from the one that leaves the most work to the one that leaves the least. */
+    static final Comparator<IndexCandidates> SELECTIVITY_ORDER = Comparator.comparing(
+                    IndexCandidates::endKey, Arrays::compareUnsigned)
+            .thenComparingInt(candidates -> -candidates.keyPrefixes().size());
+
+    /** Returns the candidates for any of several terms. */
+    static IndexCandidates computeUnion(List<IndexCandidates> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        byte[] endKey = parts.stream()
+                .map(IndexCandidates::endKey)
+                .min(Arrays::compareUnsigned)
+                .orElseThrow();
+        NavigableSet<byte[]> keyPrefixes = new TreeSet<>(Arrays::compareUnsigned);
+        parts.forEach(part -> keyPrefixes.addAll(part.keyPrefixes.headSet(endKey)));
+        return new IndexCandidates(
+                keyPrefixes,
+                endKey,
+                parts.stream().flatMap(part -> part.warnings.stream()).toList());
+    }
+
+    /** Returns, for each token range with candidates, the part of {@code keys} from its first candidate to its last. */
+    public List<KeyRange> listKeyRanges(KeyRange keys, RangeLayout layout) {
+        Map<Integer, KeyRange> keysByRange = new LinkedHashMap<>();
+        for (byte[] prefix : keyPrefixes) {
+            KeyRange rowKeys = KeyRange.ofPrefix(prefix).intersect(keys);
+            if (!rowKeys.isEmpty()) {
+                keysByRange.merge(
+                        layout.getRange(RowKeys.getToken(prefix)), rowKeys, (first, last) -> first.withEnd(last.end()));
+            }
+        }
+        return List.copyOf(keysByRange.values());
+    }
+
+    /** Returns {@code request} with the candidates among its keys, and with the preceding one, which its start may lie in. */
+    public ReadRequest restrictRead(ReadRequest request) {
+        KeyRange keys = request.keys();
+        byte[] firstPrefix = Objects.requireNonNullElse(keyPrefixes.floor(keys.start()), keys.start());
+        return request.withKeyPrefixes(List.copyOf(keyPrefixes.subSet(firstPrefix, keys.end())));
+    }
+}
