@@ -29,6 +29,7 @@ import io.rangeview.cli.operations.RepairCommand;
 import io.rangeview.cli.operations.ReplicationCommand;
 import io.rangeview.cli.operations.RestoreCommand;
 import io.rangeview.cli.operations.StatusCommand;
+import io.rangeview.cli.operations.UpgradeCommand;
 import io.rangeview.cli.shell.ShellCommand;
 import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
@@ -81,6 +82,7 @@ public final class RangeviewCommand {
                     BackupCommand.class,
                     RestoreCommand.class,
                     ReplicationCommand.class,
+                    UpgradeCommand.class,
                     RemoveNodeCommand.class,
                     MoveNodeCommand.class,
                     CloneNodeCommand.class),

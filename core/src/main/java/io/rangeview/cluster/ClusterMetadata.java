@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param jobs all jobs that have not ended and the latest that have, by ascending id
  * @param removedNodes all former members
  * @param unreportedDrift drift that the cluster fixed by itself since an operator's last repair
- * @param featureVersion the active one of the members' {@link FeatureVersions}
  * @param replicaLayout the one that the planner gives every range; {@code ranges} may still have another
  * @param preferredSite the site that the planner gives the preferred leaders, or null to spread them over all nodes
  */
@@ -37,11 +36,11 @@ public record ClusterMetadata(
         List<Role> roles,
         List<RemovedNode> removedNodes,
         JobTotals unreportedDrift,
-        int featureVersion,
+        FeatureState features,
         ReplicaLayout replicaLayout,
         @Nullable String preferredSite) {
     public ClusterMetadata {
-        featureVersion = Math.max(featureVersion, FeatureVersions.FIRST); // Releases up to 0.3.0 stored none.
+        features = Objects.requireNonNullElse(features, FeatureState.UNVERSIONED); // Releases up to 0.3.0 stored none.
         replicaLayout = Objects.requireNonNullElse(replicaLayout, ReplicaLayout.THREE_REPLICAS); // Likewise.
         members = List.copyOf(members);
         ranges = List.copyOf(ranges);
@@ -71,7 +70,7 @@ public record ClusterMetadata(
                 roles,
                 removedNodes,
                 unreportedDrift,
-                FeatureVersions.SUPPORTED.latest(),
+                FeatureState.createActive(FeatureVersions.SUPPORTED.latest()),
                 identity.initialReplicaLayout(),
                 null);
     }
@@ -200,7 +199,7 @@ public record ClusterMetadata(
                 roles,
                 removedNodes,
                 unreportedDrift,
-                featureVersion,
+                features,
                 replicaLayout,
                 preferredSite);
     }
@@ -233,7 +232,7 @@ public record ClusterMetadata(
                 roles,
                 removedNodes,
                 unreportedDrift,
-                featureVersion,
+                features,
                 replicaLayout,
                 preferredSite);
     }

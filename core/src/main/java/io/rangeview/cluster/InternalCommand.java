@@ -35,4 +35,7 @@ public sealed interface InternalCommand extends MetadataCommand {
 
     /** Starts an automatic {@code REPAIR} of everything, unless one started within {@code intervalMillis}. */
     record StartBackgroundRepair(long intervalMillis) implements InternalCommand {}
+
+    /** Reports that the data directory of a member refuses builds without {@code featureVersion}. */
+    record ConfirmDirectoryMark(long nodeId, int featureVersion) implements InternalCommand {}
 }

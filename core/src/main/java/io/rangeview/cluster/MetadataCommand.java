@@ -23,6 +23,7 @@ public sealed interface MetadataCommand
                 MetadataCommand.OverrideRange,
                 MetadataCommand.SetReplicaLayout,
                 MetadataCommand.SetPreferredSite,
+                MetadataCommand.FinalizeUpgrade,
                 MetadataCommand.StartJob,
                 MetadataCommand.SetJobState,
                 MetadataCommand.ReportJobProgress,
@@ -75,6 +76,9 @@ public sealed interface MetadataCommand
 
     /** Lets the planner move the preferred leaders to {@code site}, or over all sites if it is null. Refused if no active member is in {@code site}. */
     record SetPreferredSite(@Nullable String site) implements MetadataCommand {}
+
+    /** Makes the members mark their data directories, and then activates {@code featureVersion}. A repetition has no effect. */
+    record FinalizeUpgrade(int featureVersion) implements MetadataCommand {}
 
     /** Starts an operator's {@code REBUILD} or {@code REPAIR}. */
     record StartJob(JobSpecification specification) implements MetadataCommand {}

@@ -21,6 +21,11 @@ public record FeatureVersions(int oldest, int latest) implements Encodable {
         writer.writeVarLong(oldest).writeVarLong(latest);
     }
 
+    /** Returns the versions that remain usable once {@code activeVersion}, which is at most {@link #latest}, is active. */
+    public FeatureVersions withoutVersionsBefore(int activeVersion) {
+        return new FeatureVersions(Math.max(oldest, activeVersion), latest);
+    }
+
     public boolean sharesVersionWith(FeatureVersions other) {
         return oldest <= other.latest && other.oldest <= latest;
     }

@@ -2,6 +2,7 @@ package io.rangeview.node;
 
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeFailure;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.RowData;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -53,15 +54,27 @@ public record NodeStatus(
      * @param certificateExpiryMillis since the Unix epoch, or 0 without TLS
      */
     public record ProcessState(
-            String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis, DiskState disk) {
+            String version,
+            long memoryBytes,
+            long memoryLimitBytes,
+            long certificateExpiryMillis,
+            DiskState disk,
+            int latestFeatureVersion) {
         public static final ProcessState UNKNOWN = new ProcessState("", 0, 0, 0);
 
         public ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
-            this(version, memoryBytes, memoryLimitBytes, certificateExpiryMillis, DiskState.UNKNOWN);
+            this(
+                    version,
+                    memoryBytes,
+                    memoryLimitBytes,
+                    certificateExpiryMillis,
+                    DiskState.UNKNOWN,
+                    FeatureVersions.SUPPORTED.latest());
         }
 
         public ProcessState withDiskState(DiskState newDisk) {
-            return new ProcessState(version, memoryBytes, memoryLimitBytes, certificateExpiryMillis, newDisk);
+            return new ProcessState(
+                    version, memoryBytes, memoryLimitBytes, certificateExpiryMillis, newDisk, latestFeatureVersion);
         }
     }
 

@@ -107,6 +107,15 @@ public final class AdminClient {
         return sendRequest("POST", "/v1/preferred-site", new PreferredSiteRequest(site), ReplicationResponse.class);
     }
 
+    public UpgradeStatus getUpgradeStatus() {
+        return sendRequest("GET", "/v1/upgrade", null, UpgradeStatus.class);
+    }
+
+    /** Starts to activate the latest feature version, which ends the possibility of a rollback. */
+    public UpgradeStatus finalizeUpgrade() {
+        return sendRequest("POST", "/v1/upgrade/finalize", Map.of(), UpgradeStatus.class);
+    }
+
     /** May lose acknowledged writes if a running node was restored from an old copy of its disk. */
     public void confirmDisks() {
         sendRequest("POST", "/v1/confirm-disks", Map.of(), MessageResponse.class);

@@ -5,6 +5,7 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.metadata.DirectoryOrigin;
 import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.replication.DiskTrust;
@@ -31,16 +32,19 @@ final class NodeEnvironmentFactory {
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
     private final DiskReservations disk;
+    private final VersionSupport versionSupport;
 
     NodeEnvironmentFactory(
             NodeConfiguration configuration,
             ClusterIdentity clusterIdentity,
             DataDirectory directory,
-            DiskReservations disk) {
+            DiskReservations disk,
+            VersionSupport versionSupport) {
         this.configuration = configuration;
         this.clusterIdentity = clusterIdentity;
         this.directory = directory;
         this.disk = disk;
+        this.versionSupport = versionSupport;
     }
 
     /** Blocks until {@code storage} is open. */
@@ -83,6 +87,7 @@ final class NodeEnvironmentFactory {
         return MetadataOptions.createDefault(clusterIdentity, self, identity.isFounder(), List.copyOf(seeds))
                 .withNodeDownTimeout(configuration.nodeDownTimeout())
                 .withBackgroundRepairInterval(configuration.backgroundRepairInterval())
+                .withVersionSupport(versionSupport)
                 .withDiskUsageSupplier(this::getDiskUsage);
     }
 

@@ -8,6 +8,8 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.DirectoryOrigin;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.metadata.VersionSupport;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
@@ -27,6 +29,7 @@ import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.FeatureVersionFile;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
 import io.rangeview.server.directory.PeerRecord;
@@ -49,6 +52,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +73,7 @@ final class NodeInstance {
     private final NodeConfiguration configuration;
     private final ClusterIdentity clusterIdentity;
     private final DataDirectory directory;
+    private final FeatureVersions featureVersions;
     private final DiskMeter diskMeter;
     private final CompletableFuture<StopReason> stopSignal = new CompletableFuture<>();
     private final CompletableFuture<Void> memberSignal = new CompletableFuture<>();
@@ -76,12 +81,18 @@ final class NodeInstance {
     private final ArrayDeque<AutoCloseable> openResources = new ArrayDeque<>();
     private boolean isClosedCompletely = true;
     private volatile boolean isRemovedAsDead;
+    private volatile IntSupplier activeFeatureVersion = () -> 0;
     private volatile ToLongFunction<RefusalCause> refusalCounts = _ -> 0;
 
-    NodeInstance(NodeConfiguration configuration, ClusterIdentity clusterIdentity, DataDirectory directory) {
+    NodeInstance(
+            NodeConfiguration configuration,
+            ClusterIdentity clusterIdentity,
+            DataDirectory directory,
+            FeatureVersions featureVersions) {
         this.configuration = configuration;
         this.clusterIdentity = clusterIdentity;
         this.directory = directory;
+        this.featureVersions = featureVersions;
         this.diskMeter = new DiskMeter(directory.getPath(), directory.getPath().toFile()::getUsableSpace);
     }
 
@@ -125,6 +136,8 @@ final class NodeInstance {
     }
 
     private void startAndServe() {
+        FeatureVersionFile versionFile = new FeatureVersionFile(directory.getPath());
+        versionFile.checkIsSupported(featureVersions);
         addResource(diskMeter).startSampling();
         directory.checkAddress(configuration.getInternodeAddress());
         Set<InetSocketAddress> originalAddresses = readOriginalAddresses();
@@ -156,7 +169,11 @@ final class NodeInstance {
         checkPortIsFree("cql_port", configuration.cqlPort());
 
         NodeEnvironment environment = new NodeEnvironmentFactory(
-                        configuration, clusterIdentity, directory, diskMeter.getReservations())
+                        configuration,
+                        clusterIdentity,
+                        directory,
+                        diskMeter.getReservations(),
+                        new VersionSupport(featureVersions, versionFile::raiseVersion))
                 .createEnvironment(identity, origin, runtime.getShards(), internodeServer.getTransports(), storage);
         storage.awaitStores().setWaitsForSpace(true);
         // Workers that wait for a flush must end before the runtime can.
@@ -198,7 +215,8 @@ final class NodeInstance {
             @Nullable NodeSecurity security) {
         // Reading the memory limit takes 50 ms, which need not delay the start.
         CompletableFuture<NodeStatus.ProcessState> processState = CompletableFuture.supplyAsync(
-                () -> ProcessInspector.describeProcess(configuration.memory(), security), Thread::startVirtualThread);
+                () -> ProcessInspector.describeProcess(configuration.memory(), security, featureVersions),
+                Thread::startVirtualThread);
         Supplier<CompletableFuture<NodeStatus>> localStatusSupplier = () -> node.getLocalStatus()
                 .thenCombine(
                         processState,
@@ -211,6 +229,8 @@ final class NodeInstance {
                 localStatusSupplier,
                 node::pollSurvivorChecks);
         statusExchange.start();
+        activeFeatureVersion =
+                () -> findActiveFeatureVersion(node.getMetadataService().getMetadata());
         internodeServer.start();
         node.getMetadataService()
                 .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, origin, metadata));
@@ -233,6 +253,11 @@ final class NodeInstance {
                     .exceptionally(_ -> null)
                     .join();
         }
+    }
+
+    /** Returns 0 on a node that has not joined, which accepts a cluster of any version that it supports. */
+    private static int findActiveFeatureVersion(ClusterMetadata metadata) {
+        return metadata.version() == 0 ? 0 : metadata.features().activeVersion();
     }
 
     private void startRecordingPeers(Node node, NettyRuntime runtime, PeerRecord peerRecord) {
@@ -286,7 +311,8 @@ final class NodeInstance {
                 clusterIdentity.clusterId(),
                 address,
                 configuration.memory().getInternodeQueueBytes(),
-                security == null ? null : security.internode());
+                security == null ? null : security.internode(),
+                () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()));
         InternodeServer server = new InternodeServer(runtime, options);
         try {
             server.bindPort();

@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
@@ -36,12 +37,19 @@ public final class NodeSupervisor {
     private static final long MAX_FULL_DISK_DELAY_SECONDS = 15;
 
     private final NodeConfiguration configuration;
+    private final FeatureVersions featureVersions;
     private final CompletableFuture<StopReason> externalStop = new CompletableFuture<>();
 
     /** Nothing may reference an earlier instance, which holds the write buffers and caches of a whole node. */
     private volatile @Nullable NodeInstance currentInstance;
 
     public NodeSupervisor(NodeConfiguration configuration) {
+        this(configuration, FeatureVersions.SUPPORTED);
+    }
+
+    /** With fewer {@code featureVersions} than the build has, the node acts as an earlier release. */
+    NodeSupervisor(NodeConfiguration configuration, FeatureVersions featureVersions) {
+        this.featureVersions = featureVersions;
         this.configuration = configuration;
     }
 
@@ -89,7 +97,7 @@ public final class NodeSupervisor {
         while (true) {
             long startNanos = System.nanoTime();
             new StartReserve(directory.getPath()).releaseFileIfNeeded();
-            NodeInstance instance = new NodeInstance(configuration, identity, directory);
+            NodeInstance instance = new NodeInstance(configuration, identity, directory, featureVersions);
             currentInstance = instance;
             forwardExternalStop();
             StopReason reason = instance.runUntilStopped();

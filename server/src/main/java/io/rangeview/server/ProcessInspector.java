@@ -2,6 +2,7 @@ package io.rangeview.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.rangeview.admin.service.ClusterHints;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.security.NodeSecurity;
@@ -18,7 +19,8 @@ final class ProcessInspector {
     private ProcessInspector() {}
 
     /** Also logs the hints that {@code status} will give about this process. */
-    static NodeStatus.ProcessState describeProcess(MemoryBudget memory, @Nullable NodeSecurity security) {
+    static NodeStatus.ProcessState describeProcess(
+            MemoryBudget memory, @Nullable NodeSecurity security, FeatureVersions featureVersions) {
         // The JVM applies the limit of the cgroup to this value.
         long memoryLimitBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -26,7 +28,9 @@ final class ProcessInspector {
                 BuildVersion.readVersion(),
                 memory.getProcessBytes(),
                 memoryLimitBytes,
-                security == null ? 0 : security.certificateExpiry().toEpochMilli());
+                security == null ? 0 : security.certificateExpiry().toEpochMilli(),
+                NodeStatus.DiskState.UNKNOWN,
+                featureVersions.latest());
         ClusterHints.listProcessHints(process, Instant.now()).forEach(hint -> LOGGER.warn("On this node, {}", hint));
         return process;
     }

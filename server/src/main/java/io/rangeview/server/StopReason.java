@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.cluster.metadata.OutdatedRecoveryException;
+import io.rangeview.cluster.metadata.UnsupportedVersionException;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.CorruptionException;
 import java.nio.file.Path;
@@ -47,7 +48,9 @@ public sealed interface StopReason {
                 Path storeDirectory = corruption.getStoreDirectory();
                 return storeDirectory == null ? new UntrustedData(detail) : new DamagedStore(storeDirectory, detail);
             }
-            if (cause instanceof ConfigurationException || cause instanceof OutdatedRecoveryException) {
+            if (cause instanceof ConfigurationException
+                    || cause instanceof OutdatedRecoveryException
+                    || cause instanceof UnsupportedVersionException) {
                 return new InvalidConfiguration(String.valueOf(cause.getMessage()));
             }
         }

@@ -5,6 +5,7 @@ import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cli.console.Poller;
 import java.io.PrintWriter;
 import java.net.HttpURLConnection;
@@ -98,6 +99,21 @@ public final class ClusterClient {
                                                 .findFirst()
                                                 .orElse(node.address() + " still holds " + node.replicaCount()
                                                         + " replicas")));
+    }
+
+    public UpgradeStatus getUpgradeStatus() {
+        return readWithFailover(AdminClient::getUpgradeStatus);
+    }
+
+    /** Waits without a timeout. */
+    public UpgradeStatus waitUntilFeatureVersionIsActive(int version) throws InterruptedException {
+        return waitForValue(
+                "feature version " + version + " is active",
+                Poller.NO_TIMEOUT,
+                ClusterClient::getUpgradeStatus,
+                status -> status.activeFeatureVersion() >= version
+                        ? Optional.empty()
+                        : Optional.of(status.describeState()));
     }
 
     /** Returns the job when it is done, failed or cancelled. */

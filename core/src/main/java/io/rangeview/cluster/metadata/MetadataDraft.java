@@ -1,6 +1,7 @@
 package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
@@ -30,6 +31,7 @@ final class MetadataDraft {
     List<Role> roles;
     List<RemovedNode> removedNodes;
     JobTotals unreportedDrift;
+    FeatureState features;
     ReplicaLayout replicaLayout;
 
     @Nullable
@@ -60,6 +62,10 @@ final class MetadataDraft {
         roles = original.roles();
         removedNodes = original.removedNodes();
         unreportedDrift = original.unreportedDrift();
+        // A founder that has lost its metadata file learns the cluster's first version from the log that it replays.
+        features = entry.getFeatureVersion() > original.features().activeVersion()
+                ? FeatureState.createActive(entry.getFeatureVersion())
+                : original.features();
         replicaLayout = original.replicaLayout();
         preferredSite = original.preferredSite();
         nextJobId = state.nextJobId();
@@ -103,7 +109,7 @@ final class MetadataDraft {
                 roles,
                 removedNodes,
                 unreportedDrift,
-                original.featureVersion(),
+                features,
                 replicaLayout,
                 preferredSite);
     }

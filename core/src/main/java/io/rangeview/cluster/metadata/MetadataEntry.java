@@ -1,9 +1,11 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.codec.FeatureVersions;
 import java.util.List;
 
 /**
@@ -17,10 +19,22 @@ import java.util.List;
  */
 record MetadataEntry(int formatVersion, long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch)
         implements Encodable {
-    private static final int FORMAT_VERSION = 3;
+    /** The format of {@link FeatureVersions#FIRST}. Each later feature version has the next number. */
+    private static final int FIRST_VERSIONED_FORMAT = 3;
 
-    MetadataEntry(long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch) {
-        this(FORMAT_VERSION, timeMillis, unreachableNodeIds, batch);
+    private static final int FORMAT_VERSION = getFormatVersion(FeatureVersions.SUPPORTED.latest());
+
+    MetadataEntry(FeatureState features, long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch) {
+        this(getFormatVersion(features.activeVersion()), timeMillis, unreachableNodeIds, batch);
+    }
+
+    static int getFormatVersion(int featureVersion) {
+        return FIRST_VERSIONED_FORMAT + featureVersion - FeatureVersions.FIRST;
+    }
+
+    /** Returns the version that was active at the proposal; below {@link FeatureVersions#FIRST} for a release up to 0.3.0. */
+    int getFeatureVersion() {
+        return FeatureVersions.FIRST + formatVersion - FIRST_VERSIONED_FORMAT;
     }
 
     static MetadataEntry readFrom(ByteReader reader) {

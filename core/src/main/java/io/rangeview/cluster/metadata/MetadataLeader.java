@@ -224,7 +224,9 @@ final class MetadataLeader {
                         || proposal.index() <= applied.position().index());
         for (CommandBatch batch : batches) {
             if (group.getUncommittedBytes() <= MAX_UNCOMMITTED_BYTES && !isProposed(batch)) {
-                long index = group.propose(new MetadataEntry(getClusterTimeMillis(), unreachableIds, batch).toBytes());
+                long index = group.propose(new MetadataEntry(
+                                applied.getMetadata().features(), getClusterTimeMillis(), unreachableIds, batch)
+                        .toBytes());
                 unappliedProposalsByNodeId.put(
                         batch.nodeId(), new Proposal(batch.batchId(), batch.sequence(), group.getTerm(), index));
             }

@@ -28,7 +28,8 @@ public record MetadataOptions(
         Duration backgroundRepairInterval,
         int maxMovesPerReceiver,
 
-        Supplier<DiskUsage> diskUsageSupplier) {
+        Supplier<DiskUsage> diskUsageSupplier,
+        VersionSupport versionSupport) {
     public static final Duration DEFAULT_NODE_DOWN_TIMEOUT = Duration.ofMinutes(5);
     public static final Duration DEFAULT_BACKGROUND_REPAIR_INTERVAL = Duration.ofHours(24);
 
@@ -46,7 +47,8 @@ public record MetadataOptions(
                 DEFAULT_NODE_DOWN_TIMEOUT,
                 DEFAULT_BACKGROUND_REPAIR_INTERVAL,
                 MAX_MOVES_PER_RECEIVER,
-                () -> DiskUsage.UNLIMITED);
+                () -> DiskUsage.UNLIMITED,
+                VersionSupport.DEFAULT);
     }
 
     public MetadataOptions withNodeDownTimeout(Duration timeout) {
@@ -59,7 +61,8 @@ public record MetadataOptions(
                 timeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
-                diskUsageSupplier);
+                diskUsageSupplier,
+                versionSupport);
     }
 
     /** Sets the time between automatic repairs of everything; zero disables them. */
@@ -73,7 +76,8 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 interval,
                 maxMovesPerReceiver,
-                diskUsageSupplier);
+                diskUsageSupplier,
+                versionSupport);
     }
 
     public MetadataOptions withMaxMovesPerReceiver(int moveCount) {
@@ -86,7 +90,8 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 moveCount,
-                diskUsageSupplier);
+                diskUsageSupplier,
+                versionSupport);
     }
 
     public MetadataOptions withDiskUsageSupplier(Supplier<DiskUsage> supplier) {
@@ -99,7 +104,8 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
-                supplier);
+                supplier,
+                versionSupport);
     }
 
     public MetadataOptions withOrigin(DirectoryOrigin newOrigin) {
@@ -112,6 +118,21 @@ public record MetadataOptions(
                 nodeDownTimeout,
                 backgroundRepairInterval,
                 maxMovesPerReceiver,
-                diskUsageSupplier);
+                diskUsageSupplier,
+                versionSupport);
+    }
+
+    public MetadataOptions withVersionSupport(VersionSupport support) {
+        return new MetadataOptions(
+                identity,
+                self,
+                isFounder,
+                origin,
+                seeds,
+                nodeDownTimeout,
+                backgroundRepairInterval,
+                maxMovesPerReceiver,
+                diskUsageSupplier,
+                support);
     }
 }

@@ -141,7 +141,9 @@ public final class MetadataRecovery {
                 .mapToLong(Job::startedAtMillis)
                 .reduce(state.lastBackgroundRepairMillis(), Math::max);
         MetadataDraft draft = new MetadataDraft(
-                state, new MetadataEntry(timeMillis, List.of(), new CommandBatch(0, 0, 0, List.of())));
+                state,
+                new MetadataEntry(
+                        state.metadata().features(), timeMillis, List.of(), new CommandBatch(0, 0, 0, List.of())));
         JobScheduler scheduler = new JobScheduler(draft);
         for (Job job : draft.jobs) {
             if (job.getKind() == JobKind.RESTORE && !job.state().isTerminal()) {
@@ -191,7 +193,7 @@ public final class MetadataRecovery {
                 metadata.roles(),
                 metadata.removedNodes(),
                 metadata.unreportedDrift(),
-                metadata.featureVersion(),
+                metadata.features(),
                 metadata.replicaLayout(),
                 metadata.preferredSite());
     }

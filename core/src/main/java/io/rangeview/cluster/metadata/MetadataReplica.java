@@ -1,9 +1,11 @@
 package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Membership;
@@ -41,6 +43,7 @@ final class MetadataReplica implements StateMachine {
     private final RaftHost raftHost;
     private final DurableFile file;
     private final RangeSchemaSource rangeSchemas;
+    private final VersionSupport versionSupport;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final VoterObservations voterObservations = new VoterObservations();
     private @Nullable RaftGroup group;
@@ -60,16 +63,23 @@ final class MetadataReplica implements StateMachine {
     private boolean isInstalling;
 
     /** Reads {@code file}, and so blocks. */
-    MetadataReplica(ShardRuntime runtime, RaftHost raftHost, DurableFile file, RangeSchemaSource rangeSchemas) {
+    MetadataReplica(
+            ShardRuntime runtime,
+            RaftHost raftHost,
+            DurableFile file,
+            RangeSchemaSource rangeSchemas,
+            VersionSupport versionSupport) {
         this.runtime = runtime;
         this.raftHost = raftHost;
         this.file = file;
         this.rangeSchemas = rangeSchemas;
+        this.versionSupport = versionSupport;
         byte[] content = file.read();
         if (content != null) {
             durableBytes = content;
             durable = MetadataSnapshot.readFrom(new ByteReader(content));
             applied = durable;
+            versionSupport.markDirectory(durable.getMetadata().features());
         }
     }
 
@@ -84,8 +94,12 @@ final class MetadataReplica implements StateMachine {
                     "The file 'metadata' is missing from the data directory, and the log cannot replace it. This node waits to copy it from another member. Without one, stop the node and put the file back, or restore a backup into a new cluster");
         } else if (options.isFounder()) {
             AppliedPosition position = new AppliedPosition(0, 0, Membership.ofVoters(1, List.of(runtime.nodeId())));
+            FeatureState features = FeatureState.createActive(
+                    replayedLog.lastIndex() == 0 ? versionSupport.versions().latest() : FeatureVersions.FIRST);
             installSnapshot(new MetadataSnapshot(
-                    0, position, MetadataState.createFounding(options.identity(), options.self(), List.of())));
+                    0,
+                    position,
+                    MetadataState.createFounding(options.identity(), options.self(), List.of(), features)));
         }
     }
 
@@ -237,6 +251,7 @@ final class MetadataReplica implements StateMachine {
                 .submit(
                         () -> {
                             byte[] content = snapshot.toBytes();
+                            versionSupport.markDirectory(snapshot.getMetadata().features());
                             file.write(content);
                             return content;
                         },

@@ -3,10 +3,12 @@ package io.rangeview.cluster.metadata;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.cluster.InternalCommand.AssignRanges;
 import io.rangeview.cluster.InternalCommand.CancelMove;
 import io.rangeview.cluster.InternalCommand.CompleteRemoval;
+import io.rangeview.cluster.InternalCommand.ConfirmDirectoryMark;
 import io.rangeview.cluster.InternalCommand.ExcludeFromJobs;
 import io.rangeview.cluster.InternalCommand.JoinNode;
 import io.rangeview.cluster.InternalCommand.MarkNodeDown;
@@ -20,6 +22,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataCommand.AlterRole;
 import io.rangeview.cluster.MetadataCommand.CreateRole;
 import io.rangeview.cluster.MetadataCommand.DropRole;
+import io.rangeview.cluster.MetadataCommand.FinalizeUpgrade;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.MetadataCommand.PublishRestore;
@@ -64,10 +67,23 @@ record MetadataState(
         int nextMemberNumber,
         long lastBackgroundRepairMillis,
         @Nullable StatementHistory statementHistory) {
-    static MetadataState createFounding(ClusterIdentity identity, NodeInfo founder, List<Role> roles) {
+
+    static MetadataState createFounding(
+            ClusterIdentity identity, NodeInfo founder, List<Role> roles, FeatureState features) {
         List<Member> members = List.of(new Member(founder, 1, MemberState.ACTIVE));
         ClusterMetadata metadata = new ClusterMetadata(
-                1, identity, members, List.of(), Schema.EMPTY, List.of(), roles, List.of(), JobTotals.ZERO);
+                1,
+                identity,
+                members,
+                List.of(),
+                Schema.EMPTY,
+                List.of(),
+                roles,
+                List.of(),
+                JobTotals.ZERO,
+                features,
+                identity.initialReplicaLayout(),
+                null);
         return new MetadataState(metadata, Map.of(), 1, 2, 0, null);
     }
 
@@ -83,7 +99,7 @@ record MetadataState(
                 metadata.roles(),
                 metadata.removedNodes(),
                 metadata.unreportedDrift(),
-                metadata.featureVersion(),
+                metadata.features(),
                 metadata.replicaLayout(),
                 metadata.preferredSite());
         return new MetadataState(
@@ -147,6 +163,8 @@ record MetadataState(
             case OverrideRange override -> ranges.overrideRange(override);
             case SetReplicaLayout change -> ranges.setReplicaLayout(change.layout());
             case SetPreferredSite change -> ranges.setPreferredSite(change.site());
+            case FinalizeUpgrade upgrade -> new FeatureTransitions(draft).startFinalization(upgrade);
+            case ConfirmDirectoryMark mark -> new FeatureTransitions(draft).recordMark(mark);
             case UpdateSchema update -> jobs.updateSchema(update);
             case PublishRestore publish -> new RestoreTransitions(draft).publishRestore(publish);
             case StartJob start -> jobs.startOperatorJob(start.specification());

@@ -141,6 +141,7 @@ record NodeTransitions(MetadataDraft draft) {
         draft.removedNodes = MetadataDraft.append(
                 draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis, wasJoinRevoked));
         draft.sessions.remove(nodeId);
+        new FeatureTransitions(draft).activateIfAllMarked();
         completeJoins();
         new JobScheduler(draft).advanceJobs();
         return CommandResult.ACCEPTED;

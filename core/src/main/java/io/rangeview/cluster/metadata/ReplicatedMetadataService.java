@@ -79,6 +79,7 @@ public final class ReplicatedMetadataService implements MetadataService {
     private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
     private volatile ClusterMetadata metadata;
     private volatile long leaderId;
+    private boolean isUpgradeCommandPending;
 
     /**
      * Reads {@code file}, and so blocks.
@@ -95,7 +96,7 @@ public final class ReplicatedMetadataService implements MetadataService {
         this.runtime = runtime;
         this.transport = transport;
         this.options = options;
-        replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas);
+        replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas, options.versionSupport());
         forwarder = new CommandForwarder(runtime, transport, replica);
         reader = new LinearizableReader(runtime, replica);
         reporter = new NodeReporter(runtime, transport, options, replica, forwarder);
@@ -270,10 +271,19 @@ public final class ReplicatedMetadataService implements MetadataService {
         roleLease.handleTick();
         revocationBarriers.removeIf(RevocationBarrier::isDone);
         stalenessBarrier.handleTick(metadata, leaderId == runtime.nodeId());
+        submitUpgradeCommandIfDue();
         forwarder.handleTick();
         reader.advanceReads();
         reporter.sendReportIfDue();
         leader.performDuties();
+    }
+
+    private void submitUpgradeCommandIfDue() {
+        MetadataCommand command = options.versionSupport().findDueCommand(metadata.features(), runtime.nodeId());
+        if (command != null && !isUpgradeCommandPending) {
+            isUpgradeCommandPending = true;
+            forwarder.submitCommand(command, () -> isUpgradeCommandPending = false);
+        }
     }
 
     private void updateRoleLease() {
@@ -289,6 +299,10 @@ public final class ReplicatedMetadataService implements MetadataService {
         MetadataSnapshot durable = replica.getDurable();
         if (durable != null && durable.getMetadata().version() != metadata.version()) {
             logMemberChanges(metadata, durable.getMetadata());
+            int featureVersion = durable.getMetadata().features().activeVersion();
+            if (featureVersion > metadata.features().activeVersion()) {
+                LOGGER.info("Feature version {} is active", featureVersion);
+            }
             metadata = durable.getMetadata();
             subscriptions.forEach(Subscription::requestDelivery);
         }

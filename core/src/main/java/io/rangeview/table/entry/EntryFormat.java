@@ -16,6 +16,7 @@ public enum EntryFormat {
     FORMAT_4,
     FORMAT_5;
 
+    /** The latest format. A leader replaces it with that of the active feature version. */
     public static final EntryFormat CURRENT = FORMAT_5;
 
     private static final int TAG_BIT_COUNT = 5;
@@ -29,6 +30,19 @@ public enum EntryFormat {
             case 2 -> FORMAT_5;
             default -> throw new DecodingException("unknown entry format ordinal " + ordinal);
         };
+    }
+
+    /** Returns the format that leaders propose while {@code featureVersion} is active. */
+    public static EntryFormat getForFeatureVersion(int featureVersion) {
+        return switch (featureVersion) {
+            case 5 -> FORMAT_5;
+            default -> throw new IllegalArgumentException("no entry format for featureVersion " + featureVersion);
+        };
+    }
+
+    /** Overwrites the format of {@code command}, whose fields must have the same encoding in this format. */
+    public void writeFormat(byte[] command) {
+        command[0] = (byte) encodeTag(decodeTag(command[0]));
     }
 
     public boolean isAtLeast(EntryFormat other) {

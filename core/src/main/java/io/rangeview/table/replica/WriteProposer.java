@@ -18,6 +18,7 @@ import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchlog.BatchLogDelivery;
 import io.rangeview.table.transaction.PartitionToken;
@@ -508,6 +509,9 @@ public final class WriteProposer {
 
     /** Returns the index of the entry, or -1 if this replica cannot propose now. */
     long propose(byte[] command) {
+        EntryFormat.getForFeatureVersion(
+                        environment.metadataSupplier().get().features().activeVersion())
+                .writeFormat(command);
         return replica.isClosed() ? -1 : replica.getRaftGroup().propose(command);
     }
 

@@ -98,9 +98,9 @@ final class ConnectionManager implements Connection.Listener {
         boolean isAccepted = mismatch == null
                 && !filter.blocksConnection(peer.listenAddress().getAddress())
                 && !isRedundant(connection);
-        if (!connection.isInitiator() && (isAccepted || !isSameCluster(peer))) {
-            // A node of another cluster gets the reply too, so that its log can name the cause.
-            connection.sendFrameNow(FrameWriter.HELLO_TYPE, self);
+        if (!connection.isInitiator() && (isAccepted || !isSameCluster(peer) || !sharesFeatureVersion(peer))) {
+            // A node of another cluster or version gets the reply too, so that its log can name the cause.
+            connection.sendFrameNow(FrameWriter.HELLO_TYPE, createHello());
         }
         if (mismatch != null) {
             refusalLog.logRefusal(connection.getSocket(), mismatch);
@@ -152,7 +152,7 @@ final class ConnectionManager implements Connection.Listener {
             socket.pipeline()
                     .addLast(options.tls().clientContext().newHandler(socket.alloc(), host, address.getPort()));
         }
-        openConnection(socket, true).sendFrameNow(FrameWriter.HELLO_TYPE, self);
+        openConnection(socket, true).sendFrameNow(FrameWriter.HELLO_TYPE, createHello());
     }
 
     private boolean acceptPreamble(Channel socket, Preamble peerPreamble) {
@@ -173,6 +173,15 @@ final class ConnectionManager implements Connection.Listener {
         return connection;
     }
 
+    private Hello createHello() {
+        return self.withFeatureVersions(options.featureVersions().get());
+    }
+
+    private boolean sharesFeatureVersion(Hello peer) {
+        return peer.featureVersions()
+                .sharesVersionWith(options.featureVersions().get());
+    }
+
     private boolean isSameCluster(Hello peer) {
         return peer.clusterId().equals(self.clusterId());
     }
@@ -181,9 +190,10 @@ final class ConnectionManager implements Connection.Listener {
         if (!isSameCluster(peer)) {
             return "it belongs to cluster " + peer.clusterId() + ", and this node to " + self.clusterId();
         }
-        if (!peer.featureVersions().sharesVersionWith(self.featureVersions())) {
-            return "it supports " + peer.featureVersions() + ", and this node " + self.featureVersions()
-                    + "; upgrade one release at a time";
+        if (!sharesFeatureVersion(peer)) {
+            return "it supports " + peer.featureVersions() + ", and this node "
+                    + options.featureVersions().get()
+                    + "; upgrade one release at a time, and do not roll back a finalized upgrade";
         }
         if (peer.shardCount() != self.shardCount() || peer.shardIndex() != self.shardIndex()) {
             return "it is shard " + peer.shardIndex() + " of " + peer.shardCount() + ", expected shard "

@@ -48,6 +48,10 @@ record Hello(
         featureVersions.writeTo(writer);
     }
 
+    Hello withFeatureVersions(FeatureVersions versions) {
+        return new Hello(clusterId, shardCount, shardIndex, nodeId, incarnation, listenAddress, versions);
+    }
+
     private static InetSocketAddress readAddress(ByteReader reader) {
         byte[] address = reader.readBytes();
         int port = reader.readVarInt();

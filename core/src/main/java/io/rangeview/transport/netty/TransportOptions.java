@@ -1,8 +1,10 @@
 package io.rangeview.transport.netty;
 
 import io.netty.handler.ssl.SslContext;
+import io.rangeview.codec.FeatureVersions;
 import java.net.InetSocketAddress;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress its IP address is also the source address of outgoing connections
  * @param maxQueuedBytes the send queues of all shards and peers share this limit, and their bulk queues half as much
  * @param tls null for plain TCP
+ * @param featureVersions those of the build, from the active one on. Called on every event loop
  */
 public record TransportOptions(
         UUID clusterId,
         InetSocketAddress listenAddress,
         long maxQueuedBytes,
-        @Nullable TlsContexts tls) {
+        @Nullable TlsContexts tls,
+        Supplier<FeatureVersions> featureVersions) {
+    public TransportOptions(
+            UUID clusterId, InetSocketAddress listenAddress, long maxQueuedBytes, @Nullable TlsContexts tls) {
+        this(clusterId, listenAddress, maxQueuedBytes, tls, () -> FeatureVersions.SUPPORTED);
+    }
 
     /** Mutual TLS: both contexts present the node's certificate and require one from the peer. */
     public record TlsContexts(SslContext serverContext, SslContext clientContext) {}

@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.cluster.InternalCommand.JoinNode;
 import io.rangeview.cluster.InternalCommand.StartMove;
@@ -20,6 +21,7 @@ import io.rangeview.cluster.placement.FailureDetector;
 import io.rangeview.cluster.placement.Planner;
 import io.rangeview.cluster.placement.VoterSelector;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Keyspace;
@@ -59,7 +61,8 @@ public final class MetadataFixture {
 
     public MetadataFixture(String racks, int rangeCount, ReplicaLayout layout) {
         ClusterIdentity identity = new ClusterIdentity(new UUID(1, 2), "test", rangeCount, 1, racks.length(), layout);
-        state = MetadataState.createFounding(identity, createNode(1, racks.charAt(0)), List.of());
+        state = MetadataState.createFounding(
+                identity, createNode(1, racks.charAt(0)), List.of(), FeatureState.createActive(FeatureVersions.FIRST));
         diskUsages.put(1L, DiskUsage.UNLIMITED);
         racks.substring(1).chars().forEach(rack -> addNode((char) rack));
         runPlanner();
@@ -205,7 +208,9 @@ public final class MetadataFixture {
                 .getId();
         CommandBatch batch =
                 new CommandBatch(senderId, state.getSession(senderId).sequence() + 1, 1, commands);
-        byte[] payload = new MetadataEntry(elapsedTime.toMillis(), List.copyOf(downNodeIds), batch).toBytes();
+        byte[] payload = new MetadataEntry(
+                        getMetadata().features(), elapsedTime.toMillis(), List.copyOf(downNodeIds), batch)
+                .toBytes();
         state = state.applyEntry(MetadataEntry.readFrom(new ByteReader(payload)));
         return state.getSession(senderId);
     }

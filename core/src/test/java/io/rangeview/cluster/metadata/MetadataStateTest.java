@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.cluster.InternalCommand.CancelMove;
 import io.rangeview.cluster.InternalCommand.JoinNode;
@@ -175,6 +176,9 @@ class MetadataStateTest {
 
     private static MetadataEntry createDriftEntry(long sequence) {
         return new MetadataEntry(
-                0, List.of(), new CommandBatch(2, sequence, sequence, List.of(new ReportSegmentDrift(2, 1, 10))));
+                FeatureState.UNVERSIONED,
+                0,
+                List.of(),
+                new CommandBatch(2, sequence, sequence, List.of(new ReportSegmentDrift(2, 1, 10))));
     }
 }

@@ -35,6 +35,7 @@ final class AdminRoutes {
     private final JobOperations jobs;
     private final ClusterOperations cluster;
     private final BackupOperations backups;
+    private final UpgradeOperations upgrade;
 
     AdminRoutes(AdministeredNode node) {
         MetadataAccess metadataAccess = new MetadataAccess(node.getMetadataService());
@@ -42,6 +43,7 @@ final class AdminRoutes {
         this.jobs = new JobOperations(metadataAccess);
         this.backups = new BackupOperations(metadataAccess, jobs, node.getBackupStorage());
         this.cluster = new ClusterOperations(node, metadataAccess);
+        this.upgrade = new UpgradeOperations(node, metadataAccess);
     }
 
     List<Route> createOperatorRoutes() {
@@ -66,6 +68,8 @@ final class AdminRoutes {
                         "/v1/preferred-site",
                         request -> cluster.setPreferredSite(
                                 request.decodeBody(PreferredSiteRequest.class).site())),
+                createGet("/v1/upgrade", _ -> upgrade.getStatus()),
+                createPost("/v1/upgrade/finalize", _ -> upgrade.startFinalization()),
                 createPost("/v1/confirm-disks", _ -> cluster.confirmDisks()),
                 createPost("/v1/ranges/{number}/override", this::overrideRange));
     }

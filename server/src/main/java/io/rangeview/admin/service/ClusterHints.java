@@ -1,5 +1,6 @@
 package io.rangeview.admin.service;
 
+import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaLayout;
@@ -35,6 +36,10 @@ public final class ClusterHints {
                 .toList();
         if (versions.size() > 1) {
             hints.add("the nodes run different versions: " + String.join(", ", versions));
+        }
+        UpgradeStatus upgrade = UpgradeOperations.buildStatus(metadata, statuses);
+        if (upgrade.state() != UpgradeStatus.State.FINALIZED) {
+            hints.add(upgrade.describeState());
         }
         for (Member member : metadata.members()) {
             NodeStatus status = statuses.get(member.getId());

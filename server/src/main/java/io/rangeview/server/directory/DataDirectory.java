@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * untrusted     the reason why the entries above must not be used again
  * set-aside-N/  the entries of an earlier identity; only the operator deletes them
  * start-reserve {@link StartReserve}
+ * feature-version {@link FeatureVersionFile}
  * </pre>
  *
  * <p>Setting data aside writes {@code untrusted} first and moves it last, so the next start completes an interrupted
@@ -68,11 +70,12 @@ public final class DataDirectory implements AutoCloseable {
     /**
      * Creates {@code path} if necessary and locks it until {@link #close}.
      *
-     * @throws ConfigurationException if a node is using it
+     * @throws ConfigurationException if a node is using it, or it requires a later release
      */
     public static DataDirectory lockDirectory(Path path) {
         try {
             Directories.createPrivateDirectory(path);
+            new FeatureVersionFile(path).checkIsSupported(FeatureVersions.SUPPORTED);
             FileChannel channel =
                     FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (!tryLock(channel)) {
@@ -80,7 +83,7 @@ public final class DataDirectory implements AutoCloseable {
                 throw new ConfigurationException("data directory " + path + " is in use by a running node");
             }
             return new DataDirectory(path, channel);
-        } catch (IOException exception) {
+        } catch (IOException | UncheckedIOException exception) {
             throw new ConfigurationException("cannot use data directory " + path + ": " + exception, exception);
         }
     }
