@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.simulation.model.Parcels;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>With {@link Workload#LEDGER} it also checks {@link AccountHistory}, {@link LeaseHistory} and {@link StoredLedger}, and
- * with {@link Workload#TRANSACTIONS} strict serializability.
+ * with {@link Workload#TRANSACTIONS} strict serializability. {@link IndexClients} has its own checks.
  */
 final class ClusterSimulation {
     private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
@@ -48,6 +49,7 @@ final class ClusterSimulation {
     private final PagingClient pagingClient;
     private final @Nullable LedgerClients ledgerClients;
     private final @Nullable TransactionClients transactionClients;
+private final @Nullable IndexClients indexClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -71,6 +73,7 @@ final class ClusterSimulation {
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
         this.transactionClients = workload == Workload.TRANSACTIONS ? new TransactionClients(cluster, clients) : null;
+this.indexClients = workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
     }
 
     /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
@@ -123,6 +126,11 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             transactionClients.start();
         }
+if (indexClients != null) {
+operator.changeSchema(Parcels::addTables);
+waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+indexClients.start();
+}
     }
 
     private void runFaults() {
@@ -164,6 +172,9 @@ final class ClusterSimulation {
         if (transactionClients != null) {
             transactionClients.stop();
         }
+if (indexClients != null) {
+indexClients.stop();
+}
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -178,6 +189,9 @@ final class ClusterSimulation {
         if (ledgerClients != null) {
             checkLedger(ledgerClients);
         }
+if (indexClients != null) {
+indexClients.checkStoredIndexes();
+}
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
         StoredRows.checkChangeLogsAreComplete(cluster);

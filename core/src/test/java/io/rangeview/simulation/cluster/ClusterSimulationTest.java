@@ -61,7 +61,17 @@ final class ClusterSimulationTest {
                 .containsKeys("committed_conditional_batch", "failed_conditional_batch", "transaction_read");
     }
 
-    @Test
+    @ParameterizedTest
+@EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
+void keepsIndexesExact(Scenario scenario) {
+ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());
+
+simulation.run();
+
+assertThat(simulation.getCluster().getEventCounts()).containsKeys("created_index", "index_lookup");
+}
+
+@Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();
 

@@ -7,5 +7,7 @@ enum Workload {
     /** The same, and the {@link LedgerClients}. */
     LEDGER,
     /** The same, and the {@link TransactionClients}. */
-    TRANSACTIONS
+    TRANSACTIONS,
+/** The same, and the {@link IndexClients}. */
+INDEXES
 }
