@@ -15,7 +15,7 @@ dropKeyspace : DROP (KEYSPACE | SCHEMA) ifExists? identifier ;
 createTable : CREATE TABLE ifNotExists? tableName '(' tableElement (',' tableElement?)* ')' tableOptions? ;
 alterTable : ALTER TABLE ifExists? tableName alteration ;
 createView : CREATE MATERIALIZED VIEW ifNotExists? tableName AS select primaryKey tableOptions? ;
-alterView : ALTER MATERIALIZED VIEW ifExists? tableName alteration ;
+alterView : ALTER MATERIALIZED VIEW ifExists? name=tableName (alteration | (RENAME TO | SWAP WITH) newName=tableName) ;
 dropTable : DROP (TABLE | MATERIALIZED VIEW) ifExists? tableName ;
 truncate : TRUNCATE TABLE? tableName ;
 

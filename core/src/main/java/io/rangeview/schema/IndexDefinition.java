@@ -71,6 +71,7 @@ public record IndexDefinition(
                 List.of(),
                 List.of(),
                 Map.of(),
-                new ViewDefinition(baseTable.id(), List.of(), "", false, maxStalenessMillis, bucketCount, false, this));
+                new ViewDefinition(
+                        baseTable.id(), List.of(), "", false, maxStalenessMillis, bucketCount, false, this, null));
     }
 }

@@ -157,6 +157,7 @@ public record Table(
     /** Returns whether a statement has the same plan on this table and on {@code other}, a version of it. */
     boolean hasSamePlans(Table other) {
         return getColumns().equals(other.getColumns())
+                && (view == null || name.equals(other.name))
                 && defaultTtlSeconds == other.defaultTtlSeconds
                 && formatVersion == other.formatVersion;
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param referencesLargeCells whether large cells stay in the base table, where reads fetch them. That
  *     saves their copies, and costs the reads that select them. See journal/design/view-references.md
  * @param index null for a materialized view
+ * @param formerName the name before the latest rename or swap, under which paged reads may have begun; otherwise null
  */
 public record ViewDefinition(
         int baseTableId,
@@ -26,7 +27,8 @@ public record ViewDefinition(
         long maxStalenessMillis,
         int bucketCount,
         boolean referencesLargeCells,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IndexDefinition index) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IndexDefinition index,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName) {
 
     public ViewDefinition {
         if (bucketCount < 1) {
@@ -52,6 +54,7 @@ public record ViewDefinition(
                 maxStalenessMillis,
                 bucketCount,
                 referencesLargeCells,
+                null,
                 null);
     }
 
@@ -74,7 +77,8 @@ public record ViewDefinition(
                 maxStalenessMillis,
                 bucketCount,
                 referencesLargeCells,
-                index);
+                index,
+                formerName);
     }
 
     public ViewDefinition withMaxStalenessMillis(long newMaxStalenessMillis) {
@@ -86,7 +90,21 @@ public record ViewDefinition(
                 newMaxStalenessMillis,
                 bucketCount,
                 referencesLargeCells,
-                index);
+                index,
+                formerName);
+    }
+
+    public ViewDefinition withFormerName(String newFormerName) {
+        return new ViewDefinition(
+                baseTableId,
+                filters,
+                whereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells,
+                index,
+                newFormerName);
     }
 
     public ViewDefinition withFilters(List<ColumnFilter> newFilters, String newWhereClause) {
@@ -98,7 +116,8 @@ public record ViewDefinition(
                 maxStalenessMillis,
                 bucketCount,
                 referencesLargeCells,
-                index);
+                index,
+                formerName);
     }
 
     /**

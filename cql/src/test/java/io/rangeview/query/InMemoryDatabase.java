@@ -7,6 +7,9 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Role;
@@ -29,6 +32,7 @@ import io.rangeview.schema.Table;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -66,10 +70,9 @@ final class InMemoryDatabase implements Database {
     List<String> readWarnings = List.of();
     final List<String> awaitedViewNames = new ArrayList<>();
 
-    /** The tasks of {@link #scheduleTask}, which only a test runs. */
-    final List<Runnable> scheduledTasks = new ArrayList<>();
+    private final List<Runnable> scheduledTasks = new ArrayList<>();
 
-    List<Job> jobs = List.of();
+    private List<Job> jobs = List.of();
     int maxRowsPerRead = 3;
     Instant clusterTime = QueryFixture.NOW;
     long readResultBytes;
@@ -110,6 +113,22 @@ final class InMemoryDatabase implements Database {
     /** Moves the clock by which values expire. */
     void advanceTime(Duration duration) {
         range.advanceTime(duration);
+    }
+
+    void setBuildingViewIds(int... viewIds) {
+        jobs = Arrays.stream(viewIds)
+                .mapToObj(viewId -> new JobSpecification(JobKind.BUILD, viewId, 0, 0, false))
+                .map(build -> new Job(
+                        build.viewId(), build, false, JobState.RUNNING, 0, Map.of(), 0, 0, JobTotals.ZERO, null))
+                .toList();
+        publishMetadata();
+    }
+
+    /** Runs the tasks of {@link #scheduleTask} without their delays. */
+    void runScheduledTasks() {
+        while (!scheduledTasks.isEmpty()) {
+            scheduledTasks.removeFirst().run();
+        }
     }
 
     void runPendingTasks() {

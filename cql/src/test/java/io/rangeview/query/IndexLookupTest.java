@@ -5,11 +5,6 @@ import static io.rangeview.query.QueryFixture.decodeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.job.Job;
-import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.cluster.job.JobState;
-import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
@@ -19,7 +14,6 @@ import io.rangeview.request.RequestException;
 import io.rangeview.schema.Values;
 import io.rangeview.table.row.IndexFunction;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -134,7 +128,7 @@ class IndexLookupTest {
         database.maxRowsPerRead = 100;
         var result = fixture.processor.executeQuery(QUERY + " ALLOW FILTERING", QueryOptions.DEFAULT, fixture.client);
 
-        database.scheduledTasks.forEach(Runnable::run);
+        database.runScheduledTasks();
 
         assertThat(database.reads.getLast().isScan()).isTrue();
         assertThat(decodeRows(fixture.waitForResult(result))).hasSize(4);
@@ -158,9 +152,7 @@ class IndexLookupTest {
     }
 
     private void startBuild() {
-        JobSpecification build = new JobSpecification(JobKind.BUILD, getIndexId(), 0, 63, false);
-        database.jobs = List.of(new Job(1, build, false, JobState.RUNNING, 0, Map.of(), 0, 0, JobTotals.ZERO, null));
-        database.refreshMetadata().join();
+        database.setBuildingViewIds(getIndexId());
         failIndexReads();
     }
 

@@ -1,10 +1,10 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.simulation.model.Parcels;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
 import io.rangeview.simulation.model.Ledger;
+import io.rangeview.simulation.model.Parcels;
 import io.rangeview.simulation.serializability.TransactionTables;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ final class ClusterSimulation {
     private final PagingClient pagingClient;
     private final @Nullable LedgerClients ledgerClients;
     private final @Nullable TransactionClients transactionClients;
-private final @Nullable IndexClients indexClients;
+    private final @Nullable IndexClients indexClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -73,7 +73,8 @@ private final @Nullable IndexClients indexClients;
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
         this.transactionClients = workload == Workload.TRANSACTIONS ? new TransactionClients(cluster, clients) : null;
-this.indexClients = workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
+        this.indexClients =
+                workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
     }
 
     /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
@@ -126,11 +127,11 @@ this.indexClients = workload == Workload.INDEXES ? new IndexClients(cluster, cli
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             transactionClients.start();
         }
-if (indexClients != null) {
-operator.changeSchema(Parcels::addTables);
-waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
-indexClients.start();
-}
+        if (indexClients != null) {
+            operator.changeSchema(Parcels::addTables);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            indexClients.start();
+        }
     }
 
     private void runFaults() {
@@ -172,9 +173,9 @@ indexClients.start();
         if (transactionClients != null) {
             transactionClients.stop();
         }
-if (indexClients != null) {
-indexClients.stop();
-}
+        if (indexClients != null) {
+            indexClients.stop();
+        }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -189,9 +190,9 @@ indexClients.stop();
         if (ledgerClients != null) {
             checkLedger(ledgerClients);
         }
-if (indexClients != null) {
-indexClients.checkStoredIndexes();
-}
+        if (indexClients != null) {
+            indexClients.checkStoredIndexes();
+        }
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
         StoredRows.checkChangeLogsAreComplete(cluster);

@@ -62,16 +62,16 @@ final class ClusterSimulationTest {
     }
 
     @ParameterizedTest
-@EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
-void keepsIndexesExact(Scenario scenario) {
-ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
+    void keepsIndexesExact(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());
 
-simulation.run();
+        simulation.run();
 
-assertThat(simulation.getCluster().getEventCounts()).containsKeys("created_index", "index_lookup");
-}
+        assertThat(simulation.getCluster().getEventCounts()).containsKeys("created_index", "index_lookup");
+    }
 
-@Test
+    @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();
 

@@ -1,45 +1,45 @@
 package io.rangeview.simulation.cluster;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.rangeview.table.row.BaseRow;
-import java.util.function.BiConsumer;
-import io.rangeview.table.row.Cell;
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.schema.CollectionType;
-import io.rangeview.schema.Column;
-import java.util.concurrent.CompletableFuture;
-import io.rangeview.request.ElementUpdate;
-import java.util.HexFormat;
-import io.rangeview.table.row.IndexFunction;
-import io.rangeview.schema.IndexKeys;
 import io.rangeview.coordinator.read.IndexLookup;
-import java.util.stream.IntStream;
-import io.rangeview.schema.KeyRange;
-import java.util.List;
-import io.rangeview.simulation.model.ModelWrite;
-import io.rangeview.simulation.model.Parcels;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
-import io.rangeview.schema.RowKeys;
 import io.rangeview.request.RowOperation;
-import io.rangeview.table.row.RowStorage;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.IndexKeys;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
-import java.util.Set;
-import io.rangeview.simulation.Simulator;
-import java.util.SplittableRandom;
-import io.rangeview.storage.StoreIterator;
-import io.rangeview.storage.StoreReader;
 import io.rangeview.schema.Table;
-import io.rangeview.simulation.model.TermHistory;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
-import io.rangeview.table.row.ValueLoader;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewBuckets;
-import io.rangeview.request.WriteTimestamp;
+import io.rangeview.simulation.Simulator;
+import io.rangeview.simulation.model.ModelWrite;
+import io.rangeview.simulation.model.Parcels;
 import io.rangeview.simulation.model.Request;
+import io.rangeview.simulation.model.TermHistory;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.IndexFunction;
+import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.row.ValueLoader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The workload on the {@link Parcels}: writes of indexed columns, new indexes, and lookups in small batches. The candidates of a lookup must be
@@ -92,12 +92,22 @@ final class IndexClients {
             visitStoredRows(table, (store, rows) -> {
                 Cell cell = Cell.find(BaseRow.decodeLiveCells(rows.getValue()).cells(), column.id());
                 if (cell != null) {
-                    listTokens(column, ValueLoader.forStoredRow(store, rows.getKey()).loadValue(cell))
-                            .forEach(token -> expectedKeys.add(HexFormat.of().formatHex(IndexKeys.encodeKey(index.id(), token, rows.getKey()))));
+                    listTokens(
+                                    column,
+                                    ValueLoader.forStoredRow(store, rows.getKey())
+                                            .loadValue(cell))
+                            .forEach(token -> expectedKeys.add(
+                                    HexFormat.of().formatHex(IndexKeys.encodeKey(index.id(), token, rows.getKey()))));
                 }
             });
             Set<String> storedKeys = new TreeSet<>();
-            visitStoredRows(index, (_, entries) -> storedKeys.add(HexFormat.of().formatHex(index.view().bucketCount() == 1 ? entries.getKey() : ViewBuckets.toPlainKey(entries.getKey()))));
+            visitStoredRows(
+                    index,
+                    (_, entries) -> storedKeys.add(HexFormat.of()
+                            .formatHex(
+                                    index.view().bucketCount() == 1
+                                            ? entries.getKey()
+                                            : ViewBuckets.toPlainKey(entries.getKey()))));
             if (!storedKeys.equals(expectedKeys)) {
                 throw new AssertionError(index.name() + " stores " + storedKeys + ", expected " + expectedKeys);
             }
@@ -107,8 +117,10 @@ final class IndexClients {
     private void visitStoredRows(Table table, BiConsumer<StoreReader, StoreIterator> visitor) {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (int range = 0; range < metadata.ranges().size(); range++) {
-            StoreReader store = StoredRows.getVisibleRows(StoredRows.findHolders(cluster, metadata, table, range).getFirst(), metadata.getLayout(), table);
-            try (StoreIterator rows = RowStorage.scanRows(store, RowKeys.getKeyRange(table.id(), metadata.getLayout(), range))) {
+            StoreReader store = StoredRows.getVisibleRows(
+                    StoredRows.findHolders(cluster, metadata, table, range).getFirst(), metadata.getLayout(), table);
+            try (StoreIterator rows =
+                    RowStorage.scanRows(store, RowKeys.getKeyRange(table.id(), metadata.getLayout(), range))) {
                 while (rows.next()) {
                     visitor.accept(store, rows);
                 }
@@ -118,7 +130,9 @@ final class IndexClients {
 
     private static List<Long> listTokens(Column column, byte[] value) {
         List<byte[]> terms = column.type() instanceof CollectionType type ? type.decodeElements(value) : List.of(value);
-        return terms.size() > IndexFunction.MAX_TERMS_PER_ROW ? List.of(IndexKeys.OVERFLOW_TOKEN) : terms.stream().map(IndexClients::computeToken).toList();
+        return terms.size() > IndexFunction.MAX_TERMS_PER_ROW
+                ? List.of(IndexKeys.OVERFLOW_TOKEN)
+                : terms.stream().map(IndexClients::computeToken).toList();
     }
 
     private void sendRequest(Machine machine) {
@@ -130,9 +144,16 @@ final class IndexClients {
         int choice = random.nextInt(500);
         if (choice == 0) {
             int bucketCount = random.nextInt(1, 4);
-            new Operator(cluster).changeSchema(latest -> Parcels.replaceIndex(latest, column, bucketCount), _ -> cluster.countEvent("created_index"));
+            new Operator(cluster)
+                    .changeSchema(
+                            latest -> Parcels.replaceIndex(latest, column, bucketCount),
+                            _ -> cluster.countEvent("created_index"));
         } else if (choice < 150) {
-            sendLookup(machine, schema, cluster.drawElement(schema.listIndexesOf(Parcels.findTable(schema).id())));
+            sendLookup(
+                    machine,
+                    schema,
+                    cluster.drawElement(
+                            schema.listIndexesOf(Parcels.findTable(schema).id())));
         } else {
             sendWrite(machine, schema, random.nextInt(random.nextInt(Parcels.ROW_COUNT) + 1), column);
         }
@@ -141,8 +162,18 @@ final class IndexClients {
     private void sendWrite(Machine machine, Schema schema, int rowNumber, Column column) {
         Request request = new Request(simulator.getNowNanos());
         int tableId = Parcels.findTable(schema).id();
-        PartitionWrite write = new PartitionWrite(tableId, schema.version(), Parcels.encodePartitionKey(rowNumber), List.of(drawOperation(rowNumber, column, request)), WriteTimestamp.NONE, true);
-        clients.send(machine, tableId, "write of parcel " + rowNumber, database -> database.write(write),
+        PartitionWrite write = new PartitionWrite(
+                tableId,
+                schema.version(),
+                Parcels.encodePartitionKey(rowNumber),
+                List.of(drawOperation(rowNumber, column, request)),
+                WriteTimestamp.NONE,
+                true);
+        clients.send(
+                machine,
+                tableId,
+                "write of parcel " + rowNumber,
+                database -> database.write(write),
                 _ -> request.complete(ModelWrite.Outcome.APPLIED, simulator.getNowNanos()),
                 failure -> {
                     if (failure.getKind() != RequestException.Kind.TIMEOUT) {
@@ -166,16 +197,22 @@ final class IndexClients {
             return createAssignment(clustering, column, terms.isEmpty() ? null : Values.encodeInt(terms.getFirst()));
         }
         List<Integer> terms = (rowNumber == OVERFLOW_ROW_NUMBER && random.nextInt(30) == 0
-                ? IntStream.rangeClosed(0, IndexFunction.MAX_TERMS_PER_ROW)
-                : random.ints(3, 0, Parcels.TERM_COUNT).sorted().distinct()).boxed().toList();
-        byte[] elements = Values.encodeElements(terms.stream().map(Values::encodeInt).toList());
+                        ? IntStream.rangeClosed(0, IndexFunction.MAX_TERMS_PER_ROW)
+                        : random.ints(3, 0, Parcels.TERM_COUNT).sorted().distinct())
+                .boxed()
+                .toList();
+        byte[] elements =
+                Values.encodeElements(terms.stream().map(Values::encodeInt).toList());
         if (random.nextInt(4) == 0) {
             recordAssignment(rowNumber, column, terms, request);
             return createAssignment(clustering, column, elements);
         }
         boolean isAddition = random.nextBoolean();
-        terms.stream().filter(term -> term < Parcels.TERM_COUNT).forEach(term -> history.addChange(rowNumber, column, term, isAddition, request));
-        ElementUpdate update = new ElementUpdate(column.id(), isAddition ? ElementUpdate.Kind.ADD : ElementUpdate.Kind.REMOVE, null, elements);
+        terms.stream()
+                .filter(term -> term < Parcels.TERM_COUNT)
+                .forEach(term -> history.addChange(rowNumber, column, term, isAddition, request));
+        ElementUpdate update = new ElementUpdate(
+                column.id(), isAddition ? ElementUpdate.Kind.ADD : ElementUpdate.Kind.REMOVE, null, elements);
         return new RowOperation.Upsert(clustering, false, List.of(), List.of(update), 0);
     }
 
@@ -189,11 +226,19 @@ final class IndexClients {
         Table table = Parcels.findTable(schema);
         int term = random.nextInt(Parcels.TERM_COUNT);
         int entryLimit = random.nextBoolean() ? 8 : Parcels.ROW_COUNT + 1;
-        List<IndexLookup.Restriction> restrictions = List.of(new IndexLookup.Restriction(index, List.of(computeToken(Values.encodeInt(term)))));
+        List<IndexLookup.Restriction> restrictions =
+                List.of(new IndexLookup.Restriction(index, List.of(computeToken(Values.encodeInt(term)))));
         KeyRange keys = RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE);
         long startNanos = simulator.getNowNanos();
-        clients.send(machine, index.id(), "lookup in " + index.name(),
-                database -> collectCandidates(new IndexLookup(table, schema.version(), restrictions, database::read), keys, entryLimit, new ArrayList<>()),
+        clients.send(
+                machine,
+                index.id(),
+                "lookup in " + index.name(),
+                database -> collectCandidates(
+                        new IndexLookup(table, schema.version(), restrictions, database::read),
+                        keys,
+                        entryLimit,
+                        new ArrayList<>()),
                 candidates -> {
                     if (!mayLoseWrites && !cluster.wasDamagedSince(startNanos)) {
                         checkCandidates(table, index, term, candidates, startNanos);
@@ -202,7 +247,8 @@ final class IndexClients {
                 failure -> clients.isCausedByDrop(failure, index));
     }
 
-    private static CompletableFuture<List<byte[]>> collectCandidates(IndexLookup lookup, KeyRange keys, int entryLimit, List<byte[]> candidates) {
+    private static CompletableFuture<List<byte[]>> collectCandidates(
+            IndexLookup lookup, KeyRange keys, int entryLimit, List<byte[]> candidates) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(candidates)
                 : lookup.findCandidates(keys, entryLimit).thenCompose(batch -> {
@@ -215,11 +261,18 @@ final class IndexClients {
         cluster.countEvent("index_lookup");
         Column column = index.getIndex().getColumn(table);
         for (int rowNumber = 0; rowNumber < Parcels.ROW_COUNT; rowNumber++) {
-            byte[] key = RowKeys.encodeRowKey(table, Parcels.encodePartitionKey(rowNumber), Parcels.encodeClustering(rowNumber, column));
-            long matchCount = candidates.stream().filter(candidate -> Arrays.equals(candidate, key)).count();
-            boolean mayOverflow = matchCount == 1 && rowNumber == OVERFLOW_ROW_NUMBER && column.type().isMultiCell();
-            if (matchCount > 1 || !(mayOverflow || history.isPossible(rowNumber, column, term, matchCount == 1, startNanos))) {
-                throw new AssertionError("a lookup of " + term + " in " + index.name() + " that began at " + startNanos / 1e9 + " s has row " + rowNumber + " " + matchCount + " times");
+            byte[] key = RowKeys.encodeRowKey(
+                    table, Parcels.encodePartitionKey(rowNumber), Parcels.encodeClustering(rowNumber, column));
+            long matchCount = candidates.stream()
+                    .filter(candidate -> Arrays.equals(candidate, key))
+                    .count();
+            boolean mayOverflow = matchCount == 1
+                    && rowNumber == OVERFLOW_ROW_NUMBER
+                    && column.type().isMultiCell();
+            if (matchCount > 1
+                    || !(mayOverflow || history.isPossible(rowNumber, column, term, matchCount == 1, startNanos))) {
+                throw new AssertionError("a lookup of " + term + " in " + index.name() + " that began at "
+                        + startNanos / 1e9 + " s has row " + rowNumber + " " + matchCount + " times");
             }
         }
     }

@@ -8,6 +8,6 @@ enum Workload {
     LEDGER,
     /** The same, and the {@link TransactionClients}. */
     TRANSACTIONS,
-/** The same, and the {@link IndexClients}. */
-INDEXES
+    /** The same, and the {@link IndexClients}. */
+    INDEXES
 }

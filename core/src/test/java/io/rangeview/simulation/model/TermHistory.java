@@ -1,11 +1,12 @@
 package io.rangeview.simulation.model;
 
-import java.util.ArrayList;
 import io.rangeview.schema.Column;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+
 /** The writes that add a term to one column of one of the {@link Parcels}, or remove it. */
 public final class TermHistory {
     private final Map<Term, List<Change>> changesByTerm = new HashMap<>();
@@ -19,7 +20,9 @@ public final class TermHistory {
     private record Change(Request request, boolean isPresent) {}
 
     public void addChange(int rowNumber, Column column, int value, boolean isPresent, Request request) {
-        changesByTerm.computeIfAbsent(new Term(rowNumber, column, value), _ -> new ArrayList<>()).add(new Change(request, isPresent));
+        changesByTerm
+                .computeIfAbsent(new Term(rowNumber, column, value), _ -> new ArrayList<>())
+                .add(new Change(request, isPresent));
     }
 
     /** Returns whether the row can have had, or lacked, the term at some time since {@code startNanos}. */
@@ -28,12 +31,14 @@ public final class TermHistory {
         // A change is overwritten if it ended before the start of one that was acknowledged in time.
         OptionalLong overwriteNanos = changes.stream()
                 .map(Change::request)
-                .filter(request -> request.getOutcome() == ModelWrite.Outcome.APPLIED && request.getEndNanos() < startNanos)
+                .filter(request ->
+                        request.getOutcome() == ModelWrite.Outcome.APPLIED && request.getEndNanos() < startNanos)
                 .mapToLong(Request::getStartNanos)
                 .max();
         return (overwriteNanos.isEmpty() && !isPresent)
-                || changes.stream().anyMatch(change -> change.isPresent() == isPresent
-                        && change.request().getOutcome() != ModelWrite.Outcome.NOT_APPLIED
-                        && change.request().getEndNanos() >= overwriteNanos.orElse(0));
+                || changes.stream()
+                        .anyMatch(change -> change.isPresent() == isPresent
+                                && change.request().getOutcome() != ModelWrite.Outcome.NOT_APPLIED
+                                && change.request().getEndNanos() >= overwriteNanos.orElse(0));
     }
 }

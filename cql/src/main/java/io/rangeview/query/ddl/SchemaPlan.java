@@ -3,6 +3,7 @@ package io.rangeview.query.ddl;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.codec.Json;
+import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
@@ -44,6 +45,12 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        return statement instanceof SchemaStatement.RenameView rename
+                ? new ViewRenaming(rename, execution.database()).awaitBuilds().thenCompose(_ -> commitChange(execution))
+                : commitChange(execution);
+    }
+
+    private CompletableFuture<QueryResult> commitChange(Execution execution) {
         ClusterMetadata metadata = execution.database().getMetadata();
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(
                 execution.database().findClusterTimeMicros().orElseGet(execution.clock()::getWallClockMicros));
@@ -51,7 +58,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
                 execution.attempt(), execution.client().createRequirement(Authorizer.getRequiredGrant(statement)));
         return execution
                 .database()
-                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis)), origin)
+                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis, execution.database())), origin)
                 .exceptionallyCompose(failure -> Failures.getCause(failure) instanceof QueryException refusal
                                 && refusal.getKind() == QueryException.Kind.ALREADY_EXISTS
                         ? awaitEarlierAttempt(execution).thenCompose(_ -> CompletableFuture.failedFuture(failure))
@@ -97,7 +104,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     }
 
     /** Returns the next version of {@code schema}, or {@code schema} itself if the statement changes nothing. */
-    private Schema applyTo(Schema schema, long nowMillis) {
+    private Schema applyTo(Schema schema, long nowMillis, Database database) {
         return switch (statement) {
             case CreateKeyspace create -> KeyspaceChanges.createKeyspace(schema, create);
             case AlterKeyspace alter -> KeyspaceChanges.alterKeyspace(schema, alter);
@@ -106,6 +113,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
             case AlterTable alter -> TableAlteration.alterTable(schema, alter, nowMillis);
             case CreateView create -> ViewChanges.createView(schema, create);
             case AlterView alter -> ViewChanges.alterView(schema, alter);
+            case SchemaStatement.RenameView rename -> new ViewRenaming(rename, database).applyTo(schema);
             case DropTable drop -> TableChanges.dropTable(schema, drop);
             case SchemaStatement.CreateIndex create -> IndexChanges.createIndex(schema, create);
             case SchemaStatement.DropIndex drop -> IndexChanges.dropIndex(schema, drop);

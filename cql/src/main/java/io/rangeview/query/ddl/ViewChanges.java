@@ -64,11 +64,16 @@ final class ViewChanges {
         if (statement.isConditional() && schema.findTable(name.keyspace(), name.name()) == null) {
             return schema;
         }
+        return TableChanges.replaceTables(
+                schema, List.of(TableOptions.applyOptions(getView(schema, name), statement.properties())));
+    }
+
+    static Table getView(Schema schema, TableName name) {
         Table view = SchemaLookup.getTable(schema, name);
         if (!view.isView()) {
             throw createInvalid(name + " is a base table, not a materialized view");
         }
-        return TableChanges.replaceTables(schema, List.of(TableOptions.applyOptions(view, statement.properties())));
+        return view;
     }
 
     /** Returns {@code view} with the column {@code oldName} renamed in its {@code WHERE} clause. */

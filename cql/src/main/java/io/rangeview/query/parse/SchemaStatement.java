@@ -79,6 +79,10 @@ public sealed interface SchemaStatement extends Statement {
 
     record AlterView(TableName table, boolean isConditional, List<Property> properties) implements TableStatement {}
 
+    /** With {@code isSwap}, the view that has {@code newName} takes the name {@code table}. */
+    record RenameView(TableName table, boolean isConditional, TableName newName, boolean isSwap)
+            implements TableStatement {}
+
     record DropTable(TableName table, boolean isConditional, boolean isView) implements TableStatement {}
 
     record Truncate(TableName table) implements TableStatement {}

@@ -119,10 +119,7 @@ final class SchemaStatementBuilder {
             throw createInvalid("a materialized view cannot have bind markers");
         }
         TableName view = expressions.buildTableName(context.tableName());
-        CqlParser.TableNameContext baseName = select.tableName();
-        TableName baseTable = baseName.keyspace == null
-                ? new TableName(view.keyspace(), buildIdentifier(baseName.name))
-                : expressions.buildTableName(baseName);
+        TableName baseTable = buildNameBeside(view, select.tableName());
         return new SchemaStatement.CreateView(
                 view,
                 context.ifNotExists() != null,
@@ -180,15 +177,27 @@ final class SchemaStatementBuilder {
     }
 
     private SchemaStatement buildAlterView(CqlParser.AlterViewContext context) {
+        TableName view = expressions.buildTableName(context.name);
+        if (context.newName != null) {
+            return new SchemaStatement.RenameView(
+                    view, context.ifExists() != null, buildNameBeside(view, context.newName), context.SWAP() != null);
+        }
         if (!(context.alteration() instanceof CqlParser.OptionsAlterationContext options)) {
             String action = context.alteration().getStart().getText().toUpperCase(Locale.ROOT);
             throw createUnsupported(
                     "ALTER MATERIALIZED VIEW " + action + "; alter the base table, or create another view");
         }
         return new SchemaStatement.AlterView(
-                expressions.buildTableName(context.tableName()),
+                view,
                 context.ifExists() != null,
                 buildProperties(options.properties().property()));
+    }
+
+    /** An unqualified name is in the keyspace of {@code view}. */
+    private TableName buildNameBeside(TableName view, CqlParser.TableNameContext context) {
+        return context.keyspace == null
+                ? new TableName(view.keyspace(), buildIdentifier(context.name))
+                : expressions.buildTableName(context);
     }
 
     private static PrimaryKey buildPrimaryKey(CqlParser.PrimaryKeyContext context) {

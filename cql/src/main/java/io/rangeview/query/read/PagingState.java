@@ -70,6 +70,17 @@ record PagingState(
         return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE, 0, null);
     }
 
+    /** Returns the table id in {@code bytes} without checking them, or 0 if they have none. */
+    static int peekTableId(byte[] bytes) {
+        try {
+            ByteReader reader = new ByteReader(bytes);
+            reader.readByte();
+            return reader.readVarInt();
+        } catch (DecodingException _) {
+            return 0;
+        }
+    }
+
     static PagingState decodeState(byte[] bytes, Table table) {
         try {
             ByteReader reader = new ByteReader(bytes);
@@ -91,8 +102,9 @@ record PagingState(
                 throw createError();
             }
             if (state.tableId != table.id()) {
-                throw QueryException.createUndefined("the paging state belongs to another table, or "
-                        + table.getQualifiedName() + " was truncated or created again; start from the first page");
+                throw QueryException.createUndefined(
+                        "the paging state belongs to another table, or " + table.getQualifiedName()
+                                + " was truncated, swapped or created again; start from the first page");
             }
             return state;
         } catch (DecodingException exception) {

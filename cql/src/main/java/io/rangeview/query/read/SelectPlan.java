@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.parse.Statement;
@@ -8,7 +9,10 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A {@code SELECT} from a base table, a view or a {@link VirtualTable}. */
@@ -18,7 +22,15 @@ public final class SelectPlan implements Plan {
 
     public SelectPlan(Statement.Select statement, Schema schema, Table table) {
         select = new CompiledSelect(statement, schema, table, true);
-        reader = new StoredTableReader(select)::readPage;
+        StoredTableReader currentReader = new StoredTableReader(select);
+        Map<Integer, StoredTableReader> formerReaders = planFormerViews(statement, schema, select);
+        reader = execution -> {
+            byte[] state = formerReaders.isEmpty() ? null : execution.options().pagingState();
+            return (state == null
+                            ? currentReader
+                            : formerReaders.getOrDefault(PagingState.peekTableId(state), currentReader))
+                    .readPage(execution);
+        };
     }
 
     public SelectPlan(Statement.Select statement, VirtualTable table) {
@@ -49,5 +61,31 @@ public final class SelectPlan implements Plan {
     @Override
     public int countColumns() {
         return select.selection.outputs().size();
+    }
+
+    /**
+     * Returns, by view id, the readers of the views that had the statement's view's name until their last rename. A position means nothing
+     * in another view, so a paged read ends in the view where it began. Its client may decode rows by the current result columns.
+     */
+    private static Map<Integer, StoredTableReader> planFormerViews(
+            Statement.Select statement, Schema schema, CompiledSelect select) {
+        if (select.baseTable == null) {
+            return Map.of();
+        }
+        Map<Integer, StoredTableReader> readers = new HashMap<>();
+        for (Table view : schema.getViewsOf(select.baseTable.id())) {
+            if (select.table.name().equals(Objects.requireNonNull(view.view()).formerName())) {
+                try {
+                    CompiledSelect formerSelect = new CompiledSelect(
+                            statement, schema, view.withName(view.keyspace(), select.table.name()), true);
+                    if (formerSelect.selection.columns().equals(select.selection.columns())) {
+                        readers.put(view.id(), new StoredTableReader(formerSelect));
+                    }
+                } catch (QueryException _) {
+                    // The statement is invalid on that view, so no paged read of it began there.
+                }
+            }
+        }
+        return Map.copyOf(readers);
     }
 }
