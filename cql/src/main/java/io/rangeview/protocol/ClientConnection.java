@@ -15,6 +15,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.protocol.codec.FrameSplitter;
+import io.rangeview.protocol.codec.SegmentReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
     private final ResponseQueue queue;
+    private final WireFormat format;
     private final ResponseWriter responses;
     private final ClientSession session;
     private final FrameSplitter splitter;
@@ -55,8 +57,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.usage = server.nodeUsage().createForConnection(limits);
         this.readWindow = new ReadWindow(channel, usage);
         this.queue = new ResponseQueue(channel, usage, readWindow::requestStart);
-        this.responses = new ResponseWriter(server, queue, usage);
-        this.session = new ClientSession(server, channel, responses, usage, readWindow);
+        this.format = new WireFormat(queue, usage);
+        this.responses = new ResponseWriter(server, queue, usage, format);
+        this.session = new ClientSession(server, channel, responses, format, usage, readWindow);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 
@@ -117,11 +120,47 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
         try {
-            splitter.handleInput(input);
+            SegmentReader segments = format.getSegmentReader();
+            if (segments == null) {
+                splitter.handleInput(input);
+            } else {
+                readSegments(segments, input);
+            }
         } finally {
             input.release();
         }
         queue.pauseReadingIfBacklogIsLarge();
+    }
+
+    private void readSegments(SegmentReader segments, ByteBuf input) {
+        while (!splitter.isClosed()) {
+            ByteBuf payload;
+            try {
+                payload = segments.pollPayload(
+                        input, session.isReady() ? Integer.MAX_VALUE : FrameHeader.BYTES + MAX_HANDSHAKE_FRAME_BYTES);
+            } catch (DecodingException exception) {
+                LOGGER.warn(
+                        "The CQL connection from {} sent a damaged segment: {}",
+                        channel.remoteAddress(),
+                        exception.getMessage());
+                closeChannel("it sent a damaged segment");
+                return;
+            }
+            if (payload == null) {
+                break;
+            }
+            splitter.handleInput(payload);
+        }
+        if (segments.getIncompleteSegmentNumber() != 0 && usage.exceedsBufferLimit()) {
+            closeChannel("the node has reached its limit of incomplete segments");
+        }
+    }
+
+    /** Returns a number that identifies the incomplete frame or segment, or 0 if there is none. */
+    private long getIncompleteInputNumber() {
+        SegmentReader segments = format.getSegmentReader();
+        long frameNumber = splitter.getIncompleteFrameNumber();
+        return frameNumber != 0 || segments == null ? frameNumber : -segments.getIncompleteSegmentNumber();
     }
 
     /**
@@ -130,7 +169,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
      */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (splitter.getIncompleteFrameNumber() != 0 && channel.isActive()) {
+        if (getIncompleteInputNumber() != 0 && channel.isActive()) {
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
         }
     }
@@ -172,35 +211,38 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public void handleFrame(FrameHeader header, ByteBuf body) {
-        if ((header.flags() & FrameFlag.COMPRESSED) != 0 && responses.isCompressionEnabled()) {
-            handleCompressedFrame(header, body);
+        FrameCompression compression = format.getFrameCompression();
+        if ((header.flags() & FrameFlag.COMPRESSED) != 0 && compression != null) {
+            handleCompressedFrame(header, body, compression);
         } else {
-            decodeRequest(header, body, false);
+            decodeRequest(header, body, null);
         }
     }
 
     /** Admits the frame again by its uncompressed size, before any memory is allocated for that. */
-    private void handleCompressedFrame(FrameHeader header, ByteBuf body) {
+    private void handleCompressedFrame(FrameHeader header, ByteBuf body, FrameCompression compression) {
         usage.removeRequest(header.bodyLength());
         FrameHeader uncompressedHeader;
         try {
-            uncompressedHeader = FrameCompression.readUncompressedHeader(header, body);
+            uncompressedHeader = compression.readUncompressedHeader(header, body);
         } catch (DecodingException exception) {
             refuseMalformedFrame(header, exception);
             return;
         }
         if (admitFrame(uncompressedHeader)) {
-            decodeRequest(uncompressedHeader, body, true);
+            decodeRequest(uncompressedHeader, body, compression);
         }
     }
 
-    private void decodeRequest(FrameHeader header, ByteBuf body, boolean isCompressed) {
+    private void decodeRequest(FrameHeader header, ByteBuf body, @Nullable FrameCompression compression) {
         Message request;
         try {
             request = server.decoder()
                     .decode(
                             header,
-                            isCompressed ? server.compression().decompressBlock(body, header.bodyLength()) : body);
+                            compression != null
+                                    ? compression.decompressWithoutLength(body, header.bodyLength())
+                                    : body);
         } catch (DecodingException exception) {
             usage.removeRequest(header.bodyLength());
             refuseMalformedFrame(header, exception);
@@ -216,7 +258,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     /** Returns the error after which the connection cannot continue, if there is one. */
     private @Nullable Message findFatalError(FrameHeader header) {
-        if (header.version() != FrameHeader.SUPPORTED_VERSION) {
+        if (!format.tryUseVersion(header.version())) {
             return ErrorResponses.createUnsupportedVersion(header.version());
         }
         if (header.bodyLength() < 0 || header.streamId() < 0) {
@@ -258,6 +300,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     private void stopReading() {
+        SegmentReader segments = format.getSegmentReader();
+        if (segments != null) {
+            segments.discardPartialBytes();
+        }
         FrameHeader undeliveredFrame = splitter.close();
         if (undeliveredFrame != null) {
             usage.removeRequest(undeliveredFrame.bodyLength());
@@ -273,7 +319,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void closeIfStalled() {
         long unsentSliceNumber = queue.getUnsentSliceNumber();
         // A frame is not late while this node is the one that has stopped reading.
-        long incompleteFrameNumber = channel.config().isAutoRead() ? splitter.getIncompleteFrameNumber() : 0;
+        long incompleteFrameNumber = channel.config().isAutoRead() ? getIncompleteInputNumber() : 0;
         if (unsentSliceNumber != 0 && unsentSliceNumber == previousUnsentSliceNumber) {
             closeChannel("it does not read its responses");
         } else if (incompleteFrameNumber != 0 && incompleteFrameNumber == previousIncompleteFrameNumber) {

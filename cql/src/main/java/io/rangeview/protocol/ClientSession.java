@@ -27,6 +27,7 @@ import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.system.SystemTables;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ final class ClientSession {
     private final RequestTracker requests;
     private final PauseGuard pauseGuard;
     private final ResponseWriter responses;
+    private final WireFormat format;
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
     private final PlanMemoryQueue planMemoryQueue;
@@ -82,6 +84,7 @@ final class ClientSession {
             ServerContext server,
             Channel channel,
             ResponseWriter responses,
+            WireFormat format,
             InFlightUsage usage,
             ReadWindow readWindow) {
         this.server = server;
@@ -100,6 +103,7 @@ final class ClientSession {
                 loop);
         this.client = createClient(address, address);
         this.responses = responses;
+        this.format = format;
         this.usage = usage;
         this.readWindow = readWindow;
         this.planMemoryQueue = new PlanMemoryQueue(
@@ -133,7 +137,7 @@ final class ClientSession {
         int streamId = header.streamId();
         switch (request) {
             case Options _ -> responses.writeMessage(streamId, createSupported());
-            case Startup startup when state == State.NEW -> responses.writeMessage(streamId, startUp(startup.options));
+            case Startup startup when state == State.NEW -> handleStartup(streamId, startup.options);
             case AuthResponse login when state == State.AWAITING_LOGIN -> startLogin(streamId, login);
             case Startup _, AuthResponse _ -> refuseUnexpectedRequest(header);
             case Register register
@@ -250,19 +254,29 @@ final class ClientSession {
                 Startup.CQL_VERSION_KEY,
                 List.of(SystemTables.CQL_VERSION),
                 Startup.COMPRESSION_KEY,
-                List.of(FrameCompression.ALGORITHM),
+                FrameCompression.listAlgorithms(),
                 "PROTOCOL_VERSIONS",
-                List.of("4/v4")));
+                List.of("4/v4", "5/v5")));
+    }
+
+    private void handleStartup(int streamId, Map<String, String> options) {
+        String algorithm = options.getOrDefault(Startup.COMPRESSION_KEY, "");
+        FrameCompression compression = Arrays.stream(FrameCompression.values())
+                .filter(candidate -> candidate.algorithm().equalsIgnoreCase(algorithm))
+                .findAny()
+                .orElse(null);
+        if (compression == null && !algorithm.isEmpty()) {
+            responses.writeMessage(
+                    streamId,
+                    ErrorResponses.createProtocolError("compression must be in " + FrameCompression.listAlgorithms()
+                            + " or absent, got " + algorithm));
+            return;
+        }
+        responses.writeMessage(streamId, startUp(options));
+        format.finishNegotiation(compression);
     }
 
     private Message startUp(Map<String, String> options) {
-        String compression = options.getOrDefault(Startup.COMPRESSION_KEY, "");
-        if (compression.equalsIgnoreCase(FrameCompression.ALGORITHM)) {
-            responses.enableCompression();
-        } else if (!compression.isEmpty()) {
-            return ErrorResponses.createProtocolError(
-                    "compression must be " + FrameCompression.ALGORITHM + " or absent, got " + compression);
-        }
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {

@@ -12,7 +12,6 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.RefusalCause;
-import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.QueryProcessor;
 import io.rangeview.query.system.SystemTables;
 import java.io.IOException;
@@ -79,9 +78,7 @@ public final class CqlServer implements AutoCloseable {
                 new SettledSchema(System.nanoTime()),
                 InFlightUsage.createForNode(options.limits()),
                 new ErrorCounters(),
-                new RequestDecoder(),
-                new ResponseEncoder(),
-                new FrameCompression());
+                new RequestDecoder());
         this.shardLoops = List.copyOf(shardLoops);
         this.channelFactory = channelFactory;
         this.clientChannels = new DefaultChannelGroup(shardLoops.getFirst(), true);

@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.error.Unavailable;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
+import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.QueryException;
 
 /**
@@ -38,8 +39,9 @@ final class ErrorResponses {
 
     /** Drivers match the first words to negotiate a version, and gocql also the last. */
     static Message createUnsupportedVersion(int version) {
-        return createProtocolError("Invalid or unsupported protocol version (" + version
-                + "); the lowest supported version is 4 and the greatest is 4");
+        return createProtocolError(
+                "Invalid or unsupported protocol version (" + version + "); the lowest supported version is "
+                        + FrameHeader.MIN_VERSION + " and the greatest is " + FrameHeader.MAX_VERSION);
     }
 
     static Message createShuttingDown() {

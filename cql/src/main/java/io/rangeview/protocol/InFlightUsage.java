@@ -14,6 +14,7 @@ final class InFlightUsage {
     private final @Nullable InFlightUsage parent;
     private final AtomicInteger requestCount = new AtomicInteger();
     private final AtomicLong requestBytes = new AtomicLong();
+    private final AtomicLong bufferedBytes = new AtomicLong();
     private final AtomicLong responseBytes = new AtomicLong();
 
     private InFlightUsage(String scopeName, CqlLimits.InFlight limits, @Nullable InFlightUsage parent) {
@@ -76,6 +77,19 @@ final class InFlightUsage {
     boolean exceedsShareOfRequests() {
         return parent != null
                 && exceedsShare(requestCount.get(), parent.requestCount.get(), parent.limits.maxRequests());
+    }
+
+    /** Counts the bytes of an incomplete segment for the node. Its requests cannot be refused, because their stream ids are unknown. */
+    void addBufferedBytes(int byteCount) {
+        getNodeUsage().bufferedBytes.addAndGet(byteCount);
+    }
+
+    boolean exceedsBufferLimit() {
+        return getNodeUsage().bufferedBytes.get() > getNodeUsage().limits.maxRequestBytes();
+    }
+
+    private InFlightUsage getNodeUsage() {
+        return parent == null ? this : parent;
     }
 
     void addResponseBytes(long byteCount) {

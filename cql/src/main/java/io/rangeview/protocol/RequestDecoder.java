@@ -3,6 +3,7 @@ package io.rangeview.protocol;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Options;
@@ -21,10 +22,11 @@ final class RequestDecoder {
     private static final int OPCODE_COUNT = 256;
 
     private final ByteBufCodec primitives = new ByteBufCodec();
-    private final Message.@Nullable Codec[] codecsByOpcode = new Message.Codec[OPCODE_COUNT];
+    private final Message.@Nullable Codec[] version4Codecs = createCodecsByOpcode(Version.V4);
+    private final Message.@Nullable Codec[] version5Codecs = createCodecsByOpcode(Version.V5);
 
-    RequestDecoder() {
-        int version = FrameHeader.SUPPORTED_VERSION;
+    private static Message.@Nullable Codec[] createCodecsByOpcode(int version) {
+        Message.@Nullable Codec[] codecsByOpcode = new Message.Codec[OPCODE_COUNT];
         List<Message.Codec> codecs = List.of(
                 new Options.Codec(version),
                 new Startup.Codec(version),
@@ -35,6 +37,7 @@ final class RequestDecoder {
         for (Message.Codec codec : codecs) {
             codecsByOpcode[codec.opcode] = codec;
         }
+        return codecsByOpcode;
     }
 
     /**
@@ -43,13 +46,15 @@ final class RequestDecoder {
      * @throws DecodingException if the frame is malformed
      */
     Message decode(FrameHeader header, ByteBuf body) {
-        Message.Codec codec = codecsByOpcode[header.opcode()];
+        Message.Codec codec = (header.version() == Version.V4 ? version4Codecs : version5Codecs)[header.opcode()];
         boolean isStatement = header.opcode() == Opcode.EXECUTE || header.opcode() == Opcode.QUERY;
         if (codec == null && !isStatement) {
             throw new DecodingException("opcode " + header.opcode() + " is not a request");
         }
-        // Older gocql versions set the flag on OPTIONS before STARTUP. Its body is never read.
-        if ((header.flags() & FrameFlag.COMPRESSED) != 0 && header.opcode() != Opcode.OPTIONS) {
+        // Version 5 ignores the flag. Older gocql versions set it on OPTIONS before STARTUP. Its body is never read.
+        if ((header.flags() & FrameFlag.COMPRESSED) != 0
+                && header.version() == Version.V4
+                && header.opcode() != Opcode.OPTIONS) {
             throw new DecodingException("the frame is compressed, but no compression was negotiated");
         }
         try {
@@ -57,7 +62,7 @@ final class RequestDecoder {
                     ? null
                     : OrderPayload.decodePayload(primitives.readBytesMap(body));
             if (codec == null) {
-                return new StatementRequest(header.opcode(), body, primitives, payload);
+                return new StatementRequest(header, body, primitives, payload);
             }
             Message request = codec.decode(body, primitives);
             return payload != null && request instanceof Batch batch ? new DeclaredBatch(batch, payload) : request;

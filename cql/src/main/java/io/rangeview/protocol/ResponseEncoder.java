@@ -8,13 +8,14 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ResultKind;
 import com.datastax.oss.protocol.internal.ProtocolConstants.RowsFlag;
-import com.datastax.oss.protocol.internal.ProtocolV4ServerCodecs;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.protocol.codec.ResultMetadata;
+import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -31,13 +32,33 @@ final class ResponseEncoder {
     /** Covers the frame header, the counts and a usual paging state. */
     private static final int ESTIMATED_HEADER_BYTES = 160;
 
+    private static final ResponseEncoder VERSION_4 = new ResponseEncoder(Version.V4);
+    private static final ResponseEncoder VERSION_5 = new ResponseEncoder(Version.V5);
+
     private final ByteBufCodec primitives = new ByteBufCodec();
-    private final FrameCodec<ByteBuf> frameCodec =
-            new FrameCodec<>(primitives, Compressor.none(), new ProtocolV4ServerCodecs());
-    private final ResultMetadata resultMetadata = new ResultMetadata();
+    private final FrameCodec<ByteBuf> frameCodec = FrameCodec.defaultServer(primitives, Compressor.none());
+    private final int version;
+    private final ResultMetadata resultMetadata;
+
+    private ResponseEncoder(int version) {
+        this.version = version;
+        this.resultMetadata = new ResultMetadata(version);
+    }
+
+    static ResponseEncoder getForVersion(int version) {
+        return version == Version.V4 ? VERSION_4 : VERSION_5;
+    }
+
+    int getVersion() {
+        return version;
+    }
+
+    byte[] encodePrepared(int streamId, PreparedStatement statement) {
+        return encodeFrame(streamId, resultMetadata.describeStatement(statement), List.of());
+    }
 
     byte[] encodeFrame(int streamId, Message message, List<String> warnings) {
-        Frame frame = Frame.forResponse(FrameHeader.SUPPORTED_VERSION, streamId, null, Map.of(), warnings, message);
+        Frame frame = Frame.forResponse(version, streamId, null, Map.of(), warnings, message);
         ByteBuf buffer = frameCodec.encode(frame);
         return ByteBufUtil.getBytes(buffer, 0, buffer.readableBytes(), false);
     }
@@ -99,8 +120,8 @@ final class ResponseEncoder {
         return byteCount;
     }
 
-    private static ByteBuf writeResultHeader(int streamId, int flags, int bodyLength, ByteBuf buffer) {
-        return buffer.writeByte(FrameHeader.RESPONSE_BIT | FrameHeader.SUPPORTED_VERSION)
+    private ByteBuf writeResultHeader(int streamId, int flags, int bodyLength, ByteBuf buffer) {
+        return buffer.writeByte(FrameHeader.RESPONSE_BIT | version)
                 .writeByte(flags)
                 .writeShort(streamId)
                 .writeByte(Opcode.RESULT)

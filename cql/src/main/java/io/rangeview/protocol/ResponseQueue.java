@@ -1,8 +1,10 @@
 package io.rangeview.protocol;
 
+import com.datastax.oss.protocol.internal.SegmentCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.rangeview.protocol.codec.SegmentWriter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ final class ResponseQueue {
     private final Runnable flushTask = this::flush;
     private final Queue<ByteBuf> backlog = new ArrayDeque<>();
     private @Nullable ByteBuf openBuffer;
+    private @Nullable SegmentWriter segmentWriter;
+
+    /** The bytes at the start of the backlog that precede the first segment. */
+    private int handshakeBytes;
+
     private boolean isFlushQueued;
     private boolean isCloseRequested;
     private long submittedSliceCount;
@@ -37,6 +44,13 @@ final class ResponseQueue {
         this.sendListener = sendListener;
         this.channel = channel;
         this.usage = usage;
+    }
+
+    /** Wraps all later frames in segments. */
+    void enableSegments(SegmentCodec<ByteBuf> codec) {
+        sealOpenBuffer();
+        handshakeBytes = backlog.stream().mapToInt(ByteBuf::readableBytes).sum();
+        segmentWriter = new SegmentWriter(codec, channel.alloc());
     }
 
     /** Returns the buffer at the end of the queue. It is valid until the next call of any method. */
@@ -133,8 +147,15 @@ final class ResponseQueue {
 
     private void submitSlice() {
         ByteBuf head = backlog.element();
-        int byteCount = Math.min(head.readableBytes(), MAX_SLICE_BYTES);
-        ByteBuf slice = byteCount == head.readableBytes() ? backlog.remove() : head.readRetainedSlice(byteCount);
+        int startIndex = head.readerIndex();
+        ByteBuf slice = segmentWriter != null && handshakeBytes == 0 && head.isReadable()
+                ? segmentWriter.encodeNextSegment(head)
+                : head.readRetainedSlice(Math.min(head.readableBytes(), MAX_SLICE_BYTES));
+        int byteCount = head.readerIndex() - startIndex;
+        handshakeBytes = Math.max(handshakeBytes - byteCount, 0);
+        if (!head.isReadable()) {
+            backlog.remove().release();
+        }
         submittedSliceCount++;
         channel.write(slice).addListener(result -> {
             usage.addResponseBytes(-byteCount);

@@ -6,7 +6,6 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
-import io.rangeview.protocol.codec.ResultMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import java.util.ArrayList;
@@ -28,30 +27,18 @@ final class ResponseWriter {
     private static final String TRACING_WARNING =
             "tracing is not supported; see the node's slow request log and metrics";
 
-    private final ResponseEncoder encoder;
     private final StatementDispatcher statements;
     private final ErrorCounters errors;
     private final ResponseQueue queue;
     private final InFlightUsage usage;
-    private final FrameCompression compression;
-    private boolean isCompressionEnabled;
+    private final WireFormat format;
 
-    ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage) {
-        this.encoder = server.encoder();
+    ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage, WireFormat format) {
+        this.format = format;
         this.statements = server.statements();
         this.errors = server.errors();
         this.queue = queue;
         this.usage = usage;
-        this.compression = server.compression();
-    }
-
-    /** Compresses later results of statements, which are the only large responses. */
-    void enableCompression() {
-        isCompressionEnabled = true;
-    }
-
-    boolean isCompressionEnabled() {
-        return isCompressionEnabled;
     }
 
     void writeMessage(int streamId, Message message) {
@@ -68,9 +55,10 @@ final class ResponseWriter {
     }
 
     void writePrepared(int streamId, Message request, PreparedStatement statement) {
-        byte[] frame = encoder.encodeFrame(streamId, ResultMetadata.describeStatement(statement), List.of());
+        byte[] frame = format.getEncoder().encodePrepared(streamId, statement);
         if (admitResponse(streamId, request, frame.length)) {
-            queue.appendBytes(isCompressionEnabled ? compression.compressFrame(frame) : frame);
+            FrameCompression compression = format.getFrameCompression();
+            queue.appendBytes(compression != null ? compression.compressFrame(frame) : frame);
         }
     }
 
@@ -81,7 +69,7 @@ final class ResponseWriter {
             return;
         }
         switch (result) {
-            case QueryResult.Empty _ -> encoder.writeVoid(streamId, queue);
+            case QueryResult.Empty _ -> format.getEncoder().writeVoid(streamId, queue);
             case QueryResult.Rows rows -> writeRows(streamId, request, rows);
             case QueryResult.SetKeyspace use -> writeMessage(streamId, new SetKeyspace(use.keyspace()));
             case QueryResult.SchemaChange change ->
@@ -103,7 +91,7 @@ final class ResponseWriter {
     }
 
     private void writeFrame(int streamId, Message message, List<String> warnings) {
-        queue.appendBytes(encoder.encodeFrame(streamId, message, warnings));
+        queue.appendBytes(format.getEncoder().encodeFrame(streamId, message, warnings));
     }
 
     private void writeRows(int streamId, Message request, QueryResult.Rows rows) {
@@ -111,10 +99,11 @@ final class ResponseWriter {
         if (!admitResponse(streamId, request, rowBytes)) {
             return;
         }
-        if (isCompressionEnabled && FrameCompression.shouldCompress(rowBytes)) {
-            queue.appendBytes(compression.compressFrame(encoder.encodeRows(streamId, rows)));
+        FrameCompression compression = format.getFrameCompression();
+        if (compression != null && FrameCompression.shouldCompress(rowBytes)) {
+            queue.appendBytes(compression.compressFrame(format.getEncoder().encodeRows(streamId, rows)));
         } else {
-            encoder.writeRows(streamId, rows, queue);
+            format.getEncoder().writeRows(streamId, rows, queue);
         }
     }
 

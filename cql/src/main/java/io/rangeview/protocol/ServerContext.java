@@ -1,7 +1,6 @@
 package io.rangeview.protocol;
 
 import io.rangeview.coordinator.Database;
-import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.query.log.AuditLog;
 
 /** What all connections of one server share. Every component is thread-safe. */
@@ -18,6 +17,4 @@ record ServerContext(
         SettledSchema settledSchema,
         InFlightUsage nodeUsage,
         ErrorCounters errors,
-        RequestDecoder decoder,
-        ResponseEncoder encoder,
-        FrameCompression compression) {}
+        RequestDecoder decoder) {}

@@ -49,8 +49,10 @@ final class StatementDispatcher {
     }
 
     /** Returns a future of a {@code QueryResult}, or of a {@link PreparedStatement} for PREPARE. It never throws. */
-    CompletableFuture<?> dispatchRequest(Message request, ClientState client) {
+    CompletableFuture<?> dispatchRequest(Message request, ClientState connectionClient) {
         try {
+            checkNoNowInSeconds(request);
+            ClientState client = applyKeyspace(request, connectionClient);
             return switch (request) {
                 case StatementRequest statement -> executeStatement(statement, client);
                 case Prepare prepare -> processor.prepareStatement(prepare.cqlQuery, client);
@@ -156,13 +158,32 @@ final class StatementDispatcher {
                 new BatchRequest(batch.type == ProtocolConstants.BatchType.LOGGED, entries), options, client);
     }
 
+    private static ClientState applyKeyspace(Message request, ClientState client) {
+        String keyspace = switch (request) {
+            case StatementRequest statement -> statement.keyspace;
+            case Prepare prepare -> prepare.keyspace;
+            case Batch batch -> batch.keyspace;
+            default -> null;
+        };
+        return keyspace == null ? client : client.withKeyspace(keyspace);
+    }
+
+    private static void checkNoNowInSeconds(Message request) {
+        if ((request instanceof StatementRequest statement && statement.hasNowInSeconds)
+                || (request instanceof Batch batch
+                        && (batch.flags & ProtocolConstants.QueryFlag.NOW_IN_SECONDS) != 0)) {
+            throw QueryException.createUnsupported("now_in_seconds; values expire by the time of the cluster");
+        }
+    }
+
     private static void checkConsistency(int consistency) {
         if (consistency > ConsistencyLevel.LOCAL_ONE) {
             throw QueryException.createInvalid("consistency level must be from 0 to 10, got " + consistency);
         }
     }
 
-    private String formatForLog(Message request, ClientState client) {
+    private String formatForLog(Message request, ClientState connectionClient) {
+        ClientState client = applyKeyspace(request, connectionClient);
         return switch (request) {
             case StatementRequest statement ->
                 formatStatement(Objects.requireNonNullElse(statement.text, statement.preparedId), client);

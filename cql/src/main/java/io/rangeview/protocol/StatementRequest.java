@@ -4,9 +4,11 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.QueryFlag;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
 import io.netty.buffer.ByteBuf;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.ByteBufCodec;
+import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.QueryOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * consistency:2  flags:1  [value count:2, ([name] value)...]  [page size:4]  [paging state]  [serial consistency:2]
- * [timestamp:8]
+ * [timestamp:8]  [keyspace]  [now in seconds:4]
  * </pre>
+ *
+ * <p>Version 5 has four bytes of flags, the last two fields, and a result metadata id after the prepared id.
  */
 final class StatementRequest extends Message implements OrderPayload.Carrier {
     private static final byte[] NO_PREPARED_ID = {};
@@ -33,16 +37,27 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
     final int consistency;
     final QueryOptions options;
 
+    /** Replaces the keyspace of the connection for this request. */
+    final @Nullable String keyspace;
+
+    final boolean hasNowInSeconds;
     private final @Nullable OrderPayload orderPayload;
 
-    /** Reads a request with {@code opcode}, or throws {@link DecodingException}. */
-    StatementRequest(int opcode, ByteBuf body, ByteBufCodec primitives, @Nullable OrderPayload orderPayload) {
-        super(false, opcode);
+    /** Reads the request, or throws {@link DecodingException}. */
+    StatementRequest(FrameHeader header, ByteBuf body, ByteBufCodec primitives, @Nullable OrderPayload orderPayload) {
+        super(false, header.opcode());
         this.orderPayload = orderPayload;
         text = opcode == Opcode.QUERY ? primitives.readLongString(body) : null;
         preparedId = opcode == Opcode.QUERY ? NO_PREPARED_ID : primitives.readShortBytes(body);
+        boolean isVersion5 = header.version() == Version.V5;
+        if (isVersion5 && opcode == Opcode.EXECUTE) {
+            primitives.readShortBytes(body);
+        }
         consistency = primitives.readUnsignedShort(body);
-        options = readOptions(consistency, body, primitives);
+        int flags = isVersion5 ? primitives.readInt(body) : primitives.readByte(body) & (QueryFlag.WITH_KEYSPACE - 1);
+        options = readOptions(consistency, flags, body, primitives);
+        keyspace = (flags & QueryFlag.WITH_KEYSPACE) == 0 ? null : primitives.readString(body);
+        hasNowInSeconds = (flags & QueryFlag.NOW_IN_SECONDS) != 0;
     }
 
     @Override
@@ -50,8 +65,7 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
         return orderPayload;
     }
 
-    private static QueryOptions readOptions(int consistency, ByteBuf body, ByteBufCodec primitives) {
-        int flags = primitives.readByte(body);
+    private static QueryOptions readOptions(int consistency, int flags, ByteBuf body, ByteBufCodec primitives) {
         int valueCount = (flags & QueryFlag.VALUES) == 0 ? 0 : primitives.readUnsignedShort(body);
         List<byte @Nullable []> values = new ArrayList<>(Math.min(valueCount, body.readableBytes() / Integer.BYTES));
         List<String> names = valueCount > 0 && (flags & QueryFlag.VALUE_NAMES) != 0 ? new ArrayList<>() : null;

@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CompressionTest {
     private static final int MAX_FRAME_BYTES = 100_000;
@@ -59,7 +61,7 @@ class CompressionTest {
 
     @Test
     void compressesALargeResult() throws IOException {
-        try (RawClient client = connectWithCompression()) {
+        try (RawClient client = connectWithCompression(FrameCompression.LZ4)) {
             client.sendRequest(1, new Query("SELECT name FROM shop.items WHERE id = 1"));
 
             byte[] frame = client.readFrameBytes();
@@ -71,9 +73,9 @@ class CompressionTest {
 
     @Test
     void appliesTheFrameLimitToTheUncompressedSize() throws IOException {
-        try (RawClient client = connectWithCompression()) {
+        try (RawClient client = connectWithCompression(FrameCompression.LZ4)) {
             Query query = new Query("USE shop" + " ".repeat(MAX_FRAME_BYTES));
-            client.sendBytes(new FrameCompression().compressFrame(RawClient.encodeRequest(1, query)));
+            client.sendBytes(FrameCompression.LZ4.compressFrame(RawClient.encodeRequest(1, query)));
 
             assertError(client.readFrame().message, ErrorCode.INVALID, "above the limit of " + MAX_FRAME_BYTES);
             assertConnectionIsUsable(client);
@@ -99,9 +101,9 @@ class CompressionTest {
     void refusesAWrongUncompressedLength() throws IOException {
         byte[] request = RawClient.encodeRequest(1, new Query("USE shop" + " ".repeat(1000)));
         int bodyLength = request.length - FrameHeader.BYTES;
-        try (RawClient client = connectWithCompression()) {
+        try (RawClient client = connectWithCompression(FrameCompression.LZ4)) {
             for (int length : new int[] {-1, 1, bodyLength - 1, bodyLength + 1, Integer.MAX_VALUE}) {
-                byte[] frame = new FrameCompression().compressFrame(request);
+                byte[] frame = FrameCompression.LZ4.compressFrame(request);
                 ByteBuffer.wrap(frame).putInt(FrameHeader.BYTES, length);
                 client.sendBytes(frame);
 
@@ -111,13 +113,14 @@ class CompressionTest {
         }
     }
 
-    @Test
-    void answersEveryFrameWithADamagedBlock() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void answersEveryFrameWithADamagedBlock(FrameCompression compression) throws IOException {
         byte[] request = RawClient.encodeRequest(1, new Query("USE shop -- " + "abcdefg 12345 ".repeat(100)));
         Random random = new Random(1);
-        try (RawClient client = connectWithCompression()) {
+        try (RawClient client = connectWithCompression(compression)) {
             for (int attempt = 0; attempt < 1000; attempt++) {
-                byte[] frame = new FrameCompression().compressFrame(request);
+                byte[] frame = compression.compressFrame(request);
                 frame[random.nextInt(FrameHeader.BYTES, frame.length)] = (byte) random.nextInt();
                 client.sendBytes(frame);
 
@@ -127,9 +130,9 @@ class CompressionTest {
         }
     }
 
-    private RawClient connectWithCompression() throws IOException {
+    private RawClient connectWithCompression(FrameCompression compression) throws IOException {
         RawClient client = new RawClient(cluster.getAddress(1));
-        assertThat(client.exchangeMessage(new Startup("lz4"))).isInstanceOf(Ready.class);
+        assertThat(client.exchangeMessage(new Startup(compression.algorithm()))).isInstanceOf(Ready.class);
         return client;
     }
 

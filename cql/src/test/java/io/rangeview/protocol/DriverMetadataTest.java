@@ -44,7 +44,7 @@ class DriverMetadataTest {
     @Test
     void computesExactlyTheReplicasOfEachRangeWithThePreferredLeaderFirst() {
         try (CqlSession session = cluster.createSessionBuilder().build()) {
-            assertThat(session.getContext().getProtocolVersion()).isEqualTo(DefaultProtocolVersion.V4);
+            assertThat(session.getContext().getProtocolVersion()).isEqualTo(DefaultProtocolVersion.V5);
             assertThat(session.getMetadata().getNodes()).hasSize(NODE_COUNT);
             assertTokenMapMatchesRangeMap(session);
         }

@@ -28,7 +28,7 @@ class HandshakeTest {
     private final TestCluster cluster = new TestCluster(1);
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5, 0x41, 0x42, 0x84})
+    @ValueSource(ints = {3, 6, 0x41, 0x42, 0x84})
     void refusesAnotherVersionInAVersion4FrameOnTheSameStream(int version) throws IOException {
         try (RawClient client = new RawClient(cluster.getAddress(1))) {
             client.sendBytes(RawClient.encodeHeader(version, 300, Opcode.OPTIONS, 0));
@@ -55,7 +55,7 @@ class HandshakeTest {
             assertThat(((Supported) client.exchangeMessage(Options.INSTANCE)).options)
                     .containsKeys("CQL_VERSION", "COMPRESSION");
             assertError(client.exchangeMessage(new Query("USE shop")), ErrorCode.PROTOCOL_ERROR, "expected STARTUP");
-            assertError(client.exchangeMessage(new Startup("snappy")), ErrorCode.PROTOCOL_ERROR, "compression");
+            assertError(client.exchangeMessage(new Startup("zstd")), ErrorCode.PROTOCOL_ERROR, "compression");
             assertThat(client.exchangeMessage(new Startup())).isInstanceOf(Ready.class);
             assertError(client.exchangeMessage(new Startup()), ErrorCode.PROTOCOL_ERROR, "expected QUERY");
             assertError(client.exchangeMessage(new Register(List.of("X"))), ErrorCode.PROTOCOL_ERROR, "event type");

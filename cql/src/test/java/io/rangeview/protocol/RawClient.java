@@ -77,6 +77,10 @@ final class RawClient implements AutoCloseable {
         socket.getOutputStream().write(bytes);
     }
 
+    byte readByte() throws IOException {
+        return input.readByte();
+    }
+
     byte[] readFrameBytes() throws IOException {
         byte[] header = new byte[FrameHeader.BYTES];
         input.readFully(header);

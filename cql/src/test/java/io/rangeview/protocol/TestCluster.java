@@ -115,7 +115,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     CqlSessionBuilder createSessionBuilder(String compression) {
+        return createSessionBuilder(compression, null);
+    }
+
+    /** Without a {@code protocolVersion}, the driver negotiates one. */
+    CqlSessionBuilder createSessionBuilder(String compression, String protocolVersion) {
         DriverConfigLoader driverConfiguration = DriverConfigLoader.programmaticBuilder()
+                .withString(DefaultDriverOption.PROTOCOL_VERSION, protocolVersion)
                 .withString(DefaultDriverOption.PROTOCOL_COMPRESSION, compression)
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, WAIT_TIMEOUT)
                 .withDuration(DefaultDriverOption.METADATA_SCHEMA_REQUEST_TIMEOUT, WAIT_TIMEOUT)

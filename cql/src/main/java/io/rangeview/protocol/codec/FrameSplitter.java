@@ -61,6 +61,10 @@ public final class FrameSplitter {
         return partialFrame != null || bytesToSkip > 0 ? headerCount : 0;
     }
 
+    public boolean isClosed() {
+        return isClosed;
+    }
+
     /** Ignores all further input. Returns the header of the admitted frame that will not be delivered, if any. */
     @Nullable
     public FrameHeader close() {

@@ -1,6 +1,7 @@
 package io.rangeview.protocol.codec;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.DataType;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
 import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.RawType;
@@ -29,6 +30,7 @@ public final class ResultMetadata {
     /** Version 4 has no code for {@code duration}; drivers recognize this custom type instead. */
     private static final String DURATION_CLASS_NAME = "org.apache.cassandra.db.marshal.DurationType";
 
+    private static final byte[] RESULT_METADATA_ID = {0};
     private static final int CACHE_SLOT_COUNT = 1024;
     private static final int MAX_CACHED_ENCODING_BYTES = 4096;
 
@@ -38,6 +40,12 @@ public final class ResultMetadata {
 
     /** Direct-mapped by the identity of a plan's column list, so a hit writes no shared memory. */
     private final AtomicReferenceArray<@Nullable Encoding> cache = new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
+    private final int version;
+
+    public ResultMetadata(int version) {
+        this.version = version;
+    }
 
     /** Returns the global table specification and the column specifications of a ROWS result. */
     @SuppressWarnings("ReferenceEquality")
@@ -54,7 +62,8 @@ public final class ResultMetadata {
         return bytes;
     }
 
-    public static Prepared describeStatement(PreparedStatement statement) {
+    /** Every result states its columns, so the id of the result metadata, which version 5 requires, is never compared. */
+    public Prepared describeStatement(PreparedStatement statement) {
         int[] partitionKeyIndexes = statement.partitionKeyIndexes().stream()
                 .mapToInt(Integer::intValue)
                 .toArray();
@@ -63,7 +72,7 @@ public final class ResultMetadata {
         RowsMetadata results = statement.resultColumns().isEmpty()
                 ? new RowsMetadata(0, null, null, null)
                 : new RowsMetadata(toColumnSpecs(statement.resultColumns()), null, null, null);
-        return new Prepared(statement.id(), null, variables, results);
+        return new Prepared(statement.id(), RESULT_METADATA_ID, variables, results);
     }
 
     private byte[] encodeColumns(List<ColumnSpecification> columns) {
@@ -72,12 +81,12 @@ public final class ResultMetadata {
         primitives.writeString(columns.getFirst().table(), buffer);
         for (ColumnSpecification column : columns) {
             primitives.writeString(column.name(), buffer);
-            toRawType(column.type()).encode(buffer, primitives, FrameHeader.SUPPORTED_VERSION);
+            toRawType(column.type()).encode(buffer, primitives, version);
         }
         return ByteBufUtil.getBytes(buffer);
     }
 
-    private static List<ColumnSpec> toColumnSpecs(List<ColumnSpecification> columns) {
+    private List<ColumnSpec> toColumnSpecs(List<ColumnSpecification> columns) {
         List<ColumnSpec> specs = new ArrayList<>();
         for (ColumnSpecification column : columns) {
             RawType type = toRawType(column.type());
@@ -86,22 +95,21 @@ public final class ResultMetadata {
         return specs;
     }
 
-    private static RawType toRawType(CqlType type) {
+    private RawType toRawType(CqlType type) {
         return switch (type) {
             case ScalarType scalar ->
-                scalar == ScalarType.DURATION
+                scalar == ScalarType.DURATION && version == Version.V4
                         ? new RawType.RawCustom(DURATION_CLASS_NAME)
                         : Objects.requireNonNull(RawType.PRIMITIVES.get(getTypeCode(scalar)));
             case CollectionType collection -> toRawCollection(collection);
             case TupleType tuple ->
-                new RawType.RawTuple(tuple.fieldTypes().stream()
-                        .map(ResultMetadata::toRawType)
-                        .toList());
+                new RawType.RawTuple(
+                        tuple.fieldTypes().stream().map(this::toRawType).toList());
             case UserType userType -> toRawUserType(userType);
         };
     }
 
-    private static RawType toRawUserType(UserType type) {
+    private RawType toRawUserType(UserType type) {
         Map<String, RawType> fields = new LinkedHashMap<>();
         for (int index = 0; index < type.fieldNames().size(); index++) {
             fields.put(type.fieldNames().get(index), toRawType(type.fieldTypes().get(index)));
@@ -109,7 +117,7 @@ public final class ResultMetadata {
         return new RawType.RawUdt(type.keyspace(), type.name(), fields);
     }
 
-    private static RawType toRawCollection(CollectionType type) {
+    private RawType toRawCollection(CollectionType type) {
         RawType firstType = toRawType(type.elementTypes().getFirst());
         return switch (type.kind()) {
             case LIST -> new RawType.RawList(firstType);

@@ -77,7 +77,7 @@ final class NodeTables {
                 .putText("bootstrapped", metadata.ranges().isEmpty() ? "IN_PROGRESS" : "COMPLETED")
                 .putText("cluster_name", metadata.identity().clusterName())
                 .putText("cql_version", SystemTables.CQL_VERSION)
-                .putText("native_protocol_version", "4")
+                .putText("native_protocol_version", "5")
                 .putText("partitioner", PARTITIONER)
                 .putAddress("broadcast_address", address)
                 .putInt("broadcast_port", internodePort)
