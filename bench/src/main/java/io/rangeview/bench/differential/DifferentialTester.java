@@ -1,5 +1,9 @@
 package io.rangeview.bench.differential;
 
+import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
@@ -19,11 +23,13 @@ import java.util.stream.LongStream;
 /** Sends the same requests to two servers, and prints each difference in their answers or in their tables. The second server is the reference: its internal errors are only counted. */
 public final class DifferentialTester {
     private static final String USAGE = """
-            Usage: scripts/compare-cql HOST:PORT HOST:PORT FIRST_SEED SEED_COUNT
+            Usage: scripts/compare-cql HOST:PORT HOST:PORT FIRST_SEED SEED_COUNT [indexes]
                    scripts/compare-cql HOST:PORT HOST:PORT FILE""";
     private static final int WRITES_PER_SCENARIO = 150;
     private static final int EXPIRIES_PER_SCENARIO = 2;
     private static final int THREAD_COUNT = 8;
+private static final int INDEX_QUERIES_PER_WRITE = 3;
+private static final int INDEX_BUILD_SECONDS = 2;
 
     private final Server firstServer;
     private final Server secondServer;
@@ -41,7 +47,8 @@ public final class DifferentialTester {
 
     public static void main(String[] arguments) throws IOException {
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        if (arguments.length != 3 && arguments.length != 4) {
+        boolean usesIndexes = arguments.length == 5 && arguments[4].equals("indexes");
+if (arguments.length != 3 && arguments.length != 4 && !usesIndexes) {
             output.println(USAGE);
             System.exit(2);
         }
@@ -53,7 +60,7 @@ public final class DifferentialTester {
             if (arguments.length == 3) {
                 tester.compareScript(Files.readAllLines(Path.of(arguments[2])));
             } else {
-                tester.compareScenarios(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
+                tester.compareScenarios(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]), usesIndexes ? seed -> tester.compareIndexScenario(seed, keyspace) : tester::compareScenario);
             }
             output.printf(
                     "%s requests, %s refused by both servers, %s failed on the reference, %s differences%n",
@@ -80,10 +87,10 @@ public final class DifferentialTester {
         }
     }
 
-    private void compareScenarios(long firstSeed, int seedCount) {
+    private static void compareScenarios(long firstSeed, int seedCount, LongConsumer comparison) {
         try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
             LongStream.range(firstSeed, firstSeed + seedCount)
-                    .mapToObj(seed -> CompletableFuture.runAsync(() -> compareScenario(seed), executor))
+                    .mapToObj(seed -> CompletableFuture.runAsync(() -> comparison.accept(seed), executor))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
@@ -119,7 +126,34 @@ public final class DifferentialTester {
         scenario.listDropStatements().forEach(statement -> compareStep(Step.ofStatement(statement), location));
     }
 
-    /** Returns whether both servers gave the same answer. */
+    /** Creates the indexes before the first write or among the writes. Ends when a write has different answers. */
+private void compareIndexScenario(long seed, String keyspace) {
+Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
+IndexGenerator indexes = scenario.createIndexGenerator();
+String location = "seed " + seed;
+Consumer<String> comparison = statement -> compareStep(Step.ofStatement(statement), location);
+scenario.generateTableDefinitions().forEach(comparison);
+int firstIndexedWrite = seed % 2 == 0 ? 0 : WRITES_PER_SCENARIO / 3;
+for (int index = 0; index < WRITES_PER_SCENARIO; index++) {
+if (index == firstIndexedWrite) {
+indexes.generateDefinitions().forEach(comparison);
+comparison.accept(indexes.formatMetadataQuery(keyspace));
+// Cassandra refuses queries until it has built the indexes.
+CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(INDEX_BUILD_SECONDS, TimeUnit.SECONDS)).join();
+}
+Step write = scenario.generateWrite();
+if (!compareStep(write, location)) {
+break;
+}
+write.waitForExpiry();
+for (int count = 0; index >= firstIndexedWrite && count < INDEX_QUERIES_PER_WRITE; count++) {
+compareStep(indexes.generateQuery(), location);
+}
+}
+scenario.listDropStatements().forEach(comparison);
+}
+
+/** Returns whether both servers gave the same answer. */
     private boolean compareStep(Step step, String location) {
         Outcome first = firstServer.executeStep(step);
         Outcome second = secondServer.executeStep(step);

@@ -52,7 +52,12 @@ public final class Scenario {
         return RandomView.generateView(table.getName() + "_view" + viewCount++, table, choices);
     }
 
-    List<String> listContentQueries() {
+    /** Call this before the first write, so that no index is on a column that the scenario drops. */
+IndexGenerator createIndexGenerator() {
+return new IndexGenerator(tables.getFirst(), choices);
+}
+
+List<String> listContentQueries() {
         return tables.stream().map(RandomTable::formatContentQuery).toList();
     }
 
