@@ -46,11 +46,7 @@ final class RequestValidator {
                         .equals(read.keys()),
                 "its keys are outside its table or range");
         require(read.bucketCount() > 0, "its bucket count is 0");
-        for (byte[] prefix : read.keyPrefixes()) {
-            require(
-                    prefix.length > Integer.BYTES && RowKeys.getTableId(prefix) == read.tableId(),
-                    "a key prefix is outside its table");
-        }
+
         for (ReadRequest.Selector selector : read.selectors()) {
             require(selector.columnId() <= MAX_COLUMN_ID, "it selects a column that does not exist");
         }

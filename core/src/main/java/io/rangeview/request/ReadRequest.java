@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.ViewBuckets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -28,7 +29,7 @@ import java.util.List;
  * @param uncertaintySeconds how far the true time may be after {@code nowSeconds}. A read that depends on an expiry in between is refused
  * @param retention after which results a view read keeps its snapshots
  * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
- * @param keyPrefixes unless empty, a forward read skips the keys that start with none of these. They are ascending, and none starts with another
+ * @param subranges unless empty, a forward read skips the keys outside these. They are ascending and disjoint, and in a view they have one token
  */
 public record ReadRequest(
         int tableId,
@@ -48,7 +49,7 @@ public record ReadRequest(
         long uncertaintySeconds,
         SnapshotRetention retention,
         List<SnapshotId> snapshotIds,
-        List<byte[]> keyPrefixes)
+        List<KeyRange> subranges)
         implements Encodable {
     private static final SnapshotRetention[] RETENTIONS = SnapshotRetention.values();
 
@@ -189,19 +190,19 @@ public record ReadRequest(
                 newUncertaintySeconds,
                 retention,
                 snapshotIds,
-                keyPrefixes);
+                subranges);
     }
 
     public ReadRequest withSnapshots(SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds) {
-        return copyRequest(newRetention, newSnapshotIds, keyPrefixes);
+        return copyRequest(newRetention, newSnapshotIds, subranges);
     }
 
-    public ReadRequest withKeyPrefixes(List<byte[]> newKeyPrefixes) {
-        return copyRequest(retention, snapshotIds, newKeyPrefixes);
+    public ReadRequest withSubranges(List<KeyRange> newSubranges) {
+        return copyRequest(retention, snapshotIds, newSubranges);
     }
 
     private ReadRequest copyRequest(
-            SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds, List<byte[]> newKeyPrefixes) {
+            SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds, List<KeyRange> newSubranges) {
         return new ReadRequest(
                 tableId,
                 schemaVersion,
@@ -219,7 +220,7 @@ public record ReadRequest(
                 uncertaintySeconds,
                 newRetention,
                 newSnapshotIds,
-                newKeyPrefixes);
+                newSubranges);
     }
 
     /** Returns whether the snapshots from which {@code result} was read must be retained. */
@@ -229,7 +230,12 @@ public record ReadRequest(
 
     /** Returns the read of {@code storedKeys} in one of {@code newBucketCount} buckets. */
     public ReadRequest createBucketRead(KeyRange storedKeys, int newRowLimit, int newBucketCount) {
-        return copyRequest(storedKeys, newRowLimit, newBucketCount, includesStaticOnlyRows, nowSeconds);
+        ReadRequest read = copyRequest(storedKeys, newRowLimit, newBucketCount, includesStaticOnlyRows, nowSeconds);
+        return subranges.isEmpty() || newBucketCount == 1
+                ? read
+                : read.withSubranges(subranges.stream()
+                        .map(subrange -> ViewBuckets.toStoredSubrange(subrange, storedKeys))
+                        .toList());
     }
 
     @Override
@@ -243,7 +249,7 @@ public record ReadRequest(
                 .writeVarLong(bucketCount);
         writer.writeBoolean(includesStaticOnlyRows).writeVarLong(nowSeconds).writeVarLong(suspectedPauseMicros);
         writer.writeVarLong(uncertaintySeconds).writeEnum(retention).writeList(snapshotIds, SnapshotId::writeTo);
-        writer.writeList(keyPrefixes, (prefix, output) -> output.writeBytes(prefix));
+        writer.writeList(subranges, KeyRange::writeTo);
     }
 
     public static ReadRequest readFrom(ByteReader reader) {
@@ -264,7 +270,7 @@ public record ReadRequest(
                 reader.readVarLong(),
                 reader.readEnum(RETENTIONS),
                 reader.readList(SnapshotId::readFrom),
-                reader.readList(ByteReader::readBytes));
+                reader.readList(KeyRange::readFrom));
     }
 
     private ReadRequest copyRequest(int newMaxResultBytes, boolean isNewSerial) {
@@ -285,7 +291,7 @@ public record ReadRequest(
                 uncertaintySeconds,
                 retention,
                 snapshotIds,
-                keyPrefixes);
+                subranges);
     }
 
     private ReadRequest copyRequest(
@@ -307,6 +313,6 @@ public record ReadRequest(
                 uncertaintySeconds,
                 retention,
                 snapshotIds,
-                keyPrefixes);
+                subranges);
     }
 }

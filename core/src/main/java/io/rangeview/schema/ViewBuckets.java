@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.codec.ByteWriter;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,15 @@ public final class ViewBuckets {
                 RowKeys.getTokenKeyRange(tableId, endToken - 1, endToken - 1).start();
         return new KeyRange(
                 start, KeyRange.ofPrefix(toStoredKey(lastTokenPrefix, bucket)).end());
+    }
+
+    /** Returns where {@code plainKeys} are stored, given the {@code storedKeys} of a key range of one token that includes them. */
+    public static KeyRange toStoredSubrange(KeyRange plainKeys, KeyRange storedKeys) {
+        UnaryOperator<byte[]> converter = plainKey -> new ByteWriter()
+                .writeRaw(storedKeys.start(), 0, TABLE_ID_BYTES + BUCKET_TOKEN_BYTES)
+                .writeRaw(plainKey, TABLE_ID_BYTES, plainKey.length - TABLE_ID_BYTES)
+                .toByteArray();
+        return new KeyRange(converter.apply(plainKeys.start()), converter.apply(plainKeys.end()));
     }
 
     private static boolean isEndOfTable(KeyRange keys) {

@@ -9,18 +9,26 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.IndexKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.table.row.IndexFunction;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexLookupTest {
     private static final String QUERY = "SELECT id FROM t WHERE v = 1";
+    private static final String LARGE_SET = IntStream.rangeClosed(0, IndexFunction.MAX_TERMS_PER_ROW)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(", ", "{", "}"));
 
     private final QueryFixture fixture = new QueryFixture(
             "CREATE TABLE t (id int PRIMARY KEY, v int, code int, tags set<int>, payload blob)",
@@ -73,22 +81,63 @@ class IndexLookupTest {
     void findsRowsWhoseValuesExceedTheLimitsOfKeys() {
         fixture.executeQuery("CREATE INDEX ON t (tags)");
         fixture.executeQuery("CREATE INDEX ON t (payload)");
-        String elements = IntStream.rangeClosed(0, IndexFunction.MAX_TERMS_PER_ROW)
-                .mapToObj(String::valueOf)
-                .collect(Collectors.joining(", "));
+
         String payload = "0x" + "ab".repeat(100_000);
         long oldDeltaCount = database.getViewDeltaCount();
 
-        fixture.executeQuery("UPDATE t SET tags = {" + elements + "}, payload = " + payload + " WHERE id = 3");
+        fixture.executeQuery("UPDATE t SET tags = " + LARGE_SET + ", payload = " + payload + " WHERE id = 3");
         fixture.executeQuery("UPDATE t SET tags = {-1, 7} WHERE id = 4");
 
-        assertThat(database.getViewDeltaCount() - oldDeltaCount).isEqualTo(4);
+        assertThat(database.getViewDeltaCount() - oldDeltaCount).isEqualTo(IndexKeys.GROUP_COUNT + 3);
         assertThat(fixture.selectValues("SELECT id FROM t WHERE tags CONTAINS 7"))
                 .containsExactlyInAnyOrder(3, 4);
         assertThat(fixture.selectValues("SELECT id FROM t WHERE tags CONTAINS -1"))
                 .containsExactly(4);
         assertThat(fixture.selectValues("SELECT id FROM t WHERE payload = " + payload))
                 .containsExactly(3);
+    }
+
+    @Test
+    void findsARowWhoseSetCrossesTheLimitOfTermsBetweenReads() {
+        fixture.executeQuery("CREATE INDEX ON t (tags)");
+        fixture.executeQuery("UPDATE t SET tags = {7} WHERE id = 3");
+        fixture.executeQuery("UPDATE t SET tags = " + LARGE_SET + " WHERE id = 3");
+        List<PartitionWrite> writes = database.writes.reversed().subList(0, 2);
+        Random random = new Random(1);
+        database.readListener = () -> database.applyWrite(writes.get(random.nextInt(2)));
+
+        for (int iteration = 0; iteration < 30; iteration++) {
+            assertThat(fixture.selectValues("SELECT id FROM t WHERE tags CONTAINS 7"))
+                    .containsExactly(3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 100})
+    void pagesThroughRowsWithLargeSetsAndLongKeys(int maxRowsPerRead) {
+        fixture.executeQuery("CREATE TABLE u (p text, c text, s int STATIC, tags set<int>, PRIMARY KEY (p, c))");
+        for (int id = 0; id < 60; id++) {
+            fixture.executeQuery("INSERT INTO u (p, c, s, tags) VALUES ('%s', '%s', %d, %s)"
+                    .formatted(
+                            "p".repeat(id % 4 * 245) + id % 12,
+                            "c".repeat(id % 5 * 200) + id,
+                            id % 3,
+                            id % 7 < 2 ? LARGE_SET : "{" + id % 7 % 3 + ", -1}"));
+        }
+        List<String> queries = Stream.of("s = 1", "tags CONTAINS 1", "tags CONTAINS -1")
+                .map(restriction -> "SELECT p, c FROM u WHERE " + restriction)
+                .toList();
+        var expectedResults = queries.stream()
+                .map(query -> fixture.selectRows(query + " ALLOW FILTERING"))
+                .toList();
+        fixture.executeQuery("CREATE INDEX ON u (s)");
+        fixture.executeQuery("CREATE INDEX ON u (tags)");
+        database.maxRowsPerRead = maxRowsPerRead;
+
+        assertThat(queries)
+                .map(query -> fixture.selectAllPages(query, 3))
+                .isEqualTo(expectedResults)
+                .noneMatch(List::isEmpty);
     }
 
     @Test

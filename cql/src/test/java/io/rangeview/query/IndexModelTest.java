@@ -96,7 +96,7 @@ class IndexModelTest {
         }
         assertThat(nonEmptyCount).isGreaterThan(800);
         assertThat(fixture.database.reads)
-                .filteredOn(read -> !read.keyPrefixes().isEmpty())
+                .filteredOn(read -> !read.subranges().isEmpty())
                 .hasSizeGreaterThan(3000);
         assertThat(fixture.database.getSnapshotCount()).isZero();
     }

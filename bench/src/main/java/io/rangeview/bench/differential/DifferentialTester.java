@@ -1,9 +1,5 @@
 package io.rangeview.bench.differential;
 
-import java.util.function.Consumer;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
@@ -15,7 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,8 +27,8 @@ public final class DifferentialTester {
     private static final int WRITES_PER_SCENARIO = 150;
     private static final int EXPIRIES_PER_SCENARIO = 2;
     private static final int THREAD_COUNT = 8;
-private static final int INDEX_QUERIES_PER_WRITE = 3;
-private static final int INDEX_BUILD_SECONDS = 2;
+    private static final int INDEX_QUERIES_PER_WRITE = 3;
+    private static final int INDEX_BUILD_SECONDS = 2;
 
     private final Server firstServer;
     private final Server secondServer;
@@ -48,7 +47,7 @@ private static final int INDEX_BUILD_SECONDS = 2;
     public static void main(String[] arguments) throws IOException {
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         boolean usesIndexes = arguments.length == 5 && arguments[4].equals("indexes");
-if (arguments.length != 3 && arguments.length != 4 && !usesIndexes) {
+        if (arguments.length != 3 && arguments.length != 4 && !usesIndexes) {
             output.println(USAGE);
             System.exit(2);
         }
@@ -60,7 +59,10 @@ if (arguments.length != 3 && arguments.length != 4 && !usesIndexes) {
             if (arguments.length == 3) {
                 tester.compareScript(Files.readAllLines(Path.of(arguments[2])));
             } else {
-                tester.compareScenarios(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]), usesIndexes ? seed -> tester.compareIndexScenario(seed, keyspace) : tester::compareScenario);
+                tester.compareScenarios(
+                        Long.parseLong(arguments[2]),
+                        Integer.parseInt(arguments[3]),
+                        usesIndexes ? seed -> tester.compareIndexScenario(seed, keyspace) : tester::compareScenario);
             }
             output.printf(
                     "%s requests, %s refused by both servers, %s failed on the reference, %s differences%n",
@@ -127,33 +129,35 @@ if (arguments.length != 3 && arguments.length != 4 && !usesIndexes) {
     }
 
     /** Creates the indexes before the first write or among the writes. Ends when a write has different answers. */
-private void compareIndexScenario(long seed, String keyspace) {
-Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
-IndexGenerator indexes = scenario.createIndexGenerator();
-String location = "seed " + seed;
-Consumer<String> comparison = statement -> compareStep(Step.ofStatement(statement), location);
-scenario.generateTableDefinitions().forEach(comparison);
-int firstIndexedWrite = seed % 2 == 0 ? 0 : WRITES_PER_SCENARIO / 3;
-for (int index = 0; index < WRITES_PER_SCENARIO; index++) {
-if (index == firstIndexedWrite) {
-indexes.generateDefinitions().forEach(comparison);
-comparison.accept(indexes.formatMetadataQuery(keyspace));
-// Cassandra refuses queries until it has built the indexes.
-CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(INDEX_BUILD_SECONDS, TimeUnit.SECONDS)).join();
-}
-Step write = scenario.generateWrite();
-if (!compareStep(write, location)) {
-break;
-}
-write.waitForExpiry();
-for (int count = 0; index >= firstIndexedWrite && count < INDEX_QUERIES_PER_WRITE; count++) {
-compareStep(indexes.generateQuery(), location);
-}
-}
-scenario.listDropStatements().forEach(comparison);
-}
+    private void compareIndexScenario(long seed, String keyspace) {
+        Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
+        IndexGenerator indexes = scenario.createIndexGenerator();
+        String location = "seed " + seed;
+        Consumer<String> comparison = statement -> compareStep(Step.ofStatement(statement), location);
+        scenario.generateTableDefinitions().forEach(comparison);
+        int firstIndexedWrite = seed % 2 == 0 ? 0 : WRITES_PER_SCENARIO / 3;
+        for (int index = 0; index < WRITES_PER_SCENARIO; index++) {
+            if (index == firstIndexedWrite) {
+                indexes.generateDefinitions().forEach(comparison);
+                comparison.accept(indexes.formatMetadataQuery(keyspace));
+                // Cassandra refuses queries until it has built the indexes.
+                CompletableFuture.runAsync(
+                                () -> {}, CompletableFuture.delayedExecutor(INDEX_BUILD_SECONDS, TimeUnit.SECONDS))
+                        .join();
+            }
+            Step write = scenario.generateWrite();
+            if (!compareStep(write, location)) {
+                break;
+            }
+            write.waitForExpiry();
+            for (int count = 0; index >= firstIndexedWrite && count < INDEX_QUERIES_PER_WRITE; count++) {
+                compareStep(indexes.generateQuery(), location);
+            }
+        }
+        scenario.listDropStatements().forEach(comparison);
+    }
 
-/** Returns whether both servers gave the same answer. */
+    /** Returns whether both servers gave the same answer. */
     private boolean compareStep(Step step, String location) {
         Outcome first = firstServer.executeStep(step);
         Outcome second = secondServer.executeStep(step);

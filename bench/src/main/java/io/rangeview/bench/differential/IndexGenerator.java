@@ -1,18 +1,18 @@
 package io.rangeview.bench.differential;
 
+import io.rangeview.bench.differential.RandomColumn.Role;
+import io.rangeview.bench.differential.ValueType.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import io.rangeview.bench.differential.RandomColumn.Role;
-import io.rangeview.bench.differential.ValueType.Kind;
 
 /** Generates indexes of one table, and queries that use them. A few of both are invalid. */
 final class IndexGenerator {
     /** Cassandra's default limit of storage-attached indexes for a table. */
-private static final int MAX_INDEX_COUNT = 10;
+    private static final int MAX_INDEX_COUNT = 10;
 
-private final RandomTable table;
+    private final RandomTable table;
     private final Choices choices;
     private final ClauseGenerator clauses;
     private final List<Target> targets = new ArrayList<>();
@@ -28,25 +28,30 @@ private final RandomTable table;
             choices.pickSubset(listParts(column.type()), column.name().equals("number") ? 100 : 75)
                     .forEach(part -> targets.add(new Target(column, part)));
         }
-        targets.subList(Math.min(targets.size(), MAX_INDEX_COUNT), targets.size()).clear();
+        targets.subList(Math.min(targets.size(), MAX_INDEX_COUNT), targets.size())
+                .clear();
     }
 
     List<String> generateDefinitions() {
         String using = choices.pickText("", " USING 'sai'");
         return targets.stream()
-                .map(target -> target.part().isEmpty() ? target.column().name() : target.part() + "(" + target.column().name() + ")")
+                .map(target -> target.part().isEmpty()
+                        ? target.column().name()
+                        : target.part() + "(" + target.column().name() + ")")
                 .map(target -> "CREATE INDEX ON " + table.getName() + " (" + target + ")" + using)
                 .toList();
     }
 
     String formatMetadataQuery(String keyspace) {
-        return "SELECT * FROM system_schema.indexes WHERE keyspace_name = '" + keyspace + "' AND table_name = '" + table.getName() + "'";
+        return "SELECT * FROM system_schema.indexes WHERE keyspace_name = '" + keyspace + "' AND table_name = '"
+                + table.getName() + "'";
     }
 
     Step generateQuery() {
         List<String> restrictions = new ArrayList<>();
         Set<RandomColumn> columns = new HashSet<>();
-        for (Target target : choices.generateList(1, choices.isChosen(25) ? 2 : 1, () -> choices.pickElement(targets))) {
+        for (Target target :
+                choices.generateList(1, choices.isChosen(25) ? 2 : 1, () -> choices.pickElement(targets))) {
             if (columns.add(target.column())) {
                 restrictions.add(generateRestriction(target));
             }
@@ -54,13 +59,16 @@ private final RandomTable table;
         List<RandomColumn> partitionKey = table.listColumns(Role.PARTITION_KEY);
         int percentile = choices.pickNumber(0, 99);
         if (percentile < 15) {
-            restrictions.addAll(clauses.generateEqualities(partitionKey.stream().filter(columns::add).toList(), 0));
+            restrictions.addAll(clauses.generateEqualities(
+                    partitionKey.stream().filter(columns::add).toList(), 0));
         } else if (percentile < 25 && partitionKey.stream().noneMatch(columns::contains)) {
             restrictions.add("token(" + RandomColumn.joinNames(partitionKey) + ")" + choices.pickText(" > 0", " <= 0"));
-        } else if (percentile < 35 && columns.stream().noneMatch(column -> column.name().equals("number"))) {
+        } else if (percentile < 35
+                && columns.stream().noneMatch(column -> column.name().equals("number"))) {
             restrictions.add("number = " + clauses.generateOperand(ValueTypes.INT));
         }
-        String query = "SELECT " + choices.pickText("*", "*", "JSON *", "count(*)") + " FROM " + table.getName() + table.formatVersionComment()
+        String query = "SELECT " + choices.pickText("*", "*", "JSON *", "count(*)") + " FROM " + table.getName()
+                + table.formatVersionComment()
                 + " WHERE " + String.join(" AND ", restrictions)
                 + choices.pickText("", "", "", " LIMIT 2", " PER PARTITION LIMIT 1")
                 + (choices.isChosen(30) ? " ALLOW FILTERING" : "");
@@ -70,12 +78,19 @@ private final RandomTable table;
     private String generateRestriction(Target target) {
         RandomColumn column = target.column();
         List<ValueType> subtypes = column.type().subtypes();
-        return column.name() + switch (target.part()) {
-            case "keys" -> " CONTAINS KEY " + clauses.generateOperand(subtypes.getFirst());
-            case "values" -> " CONTAINS " + clauses.generateOperand(subtypes.getLast());
-            case "entries" -> "[" + clauses.generateOperand(subtypes.getFirst()) + "] = " + clauses.generateOperand(subtypes.getLast());
-            default -> " = " + (column.isKey() ? column.generateOperand(choices) : clauses.generateOperand(column.type()));
-        };
+        return column.name()
+                + switch (target.part()) {
+                    case "keys" -> " CONTAINS KEY " + clauses.generateOperand(subtypes.getFirst());
+                    case "values" -> " CONTAINS " + clauses.generateOperand(subtypes.getLast());
+                    case "entries" ->
+                        "[" + clauses.generateOperand(subtypes.getFirst()) + "] = "
+                                + clauses.generateOperand(subtypes.getLast());
+                    default ->
+                        " = "
+                                + (column.isKey()
+                                        ? column.generateOperand(choices)
+                                        : clauses.generateOperand(column.type()));
+                };
     }
 
     private static List<String> listParts(ValueType type) {

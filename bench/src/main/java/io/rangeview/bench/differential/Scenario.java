@@ -53,11 +53,11 @@ public final class Scenario {
     }
 
     /** Call this before the first write, so that no index is on a column that the scenario drops. */
-IndexGenerator createIndexGenerator() {
-return new IndexGenerator(tables.getFirst(), choices);
-}
+    IndexGenerator createIndexGenerator() {
+        return new IndexGenerator(tables.getFirst(), choices);
+    }
 
-List<String> listContentQueries() {
+    List<String> listContentQueries() {
         return tables.stream().map(RandomTable::formatContentQuery).toList();
     }
 

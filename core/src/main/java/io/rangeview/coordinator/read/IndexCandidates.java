@@ -41,6 +41,15 @@ public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, L
                 parts.stream().flatMap(part -> part.warnings.stream()).toList());
     }
 
+    /** Returns the candidates before {@code bound}, and any that {@code bound} lies in. */
+    IndexCandidates truncateAt(byte[] bound) {
+        byte[] lastPrefix = keyPrefixes.floor(bound);
+        byte[] newEndKey = lastPrefix != null && KeyRange.ofPrefix(lastPrefix).contains(bound)
+                ? KeyRange.ofPrefix(lastPrefix).end()
+                : bound;
+        return new IndexCandidates(new TreeSet<>(keyPrefixes.headSet(newEndKey)), newEndKey, warnings);
+    }
+
     /** Returns, for each token range with candidates, the part of {@code keys} from its first candidate to its last. */
     public List<KeyRange> listKeyRanges(KeyRange keys, RangeLayout layout) {
         Map<Integer, KeyRange> keysByRange = new LinkedHashMap<>();
@@ -54,10 +63,13 @@ public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, L
         return List.copyOf(keysByRange.values());
     }
 
-    /** Returns {@code request} with the candidates among its keys, and with the preceding one, which its start may lie in. */
+    /** Returns {@code request} for only the candidates among its keys, which must include one. */
     public ReadRequest restrictRead(ReadRequest request) {
         KeyRange keys = request.keys();
         byte[] firstPrefix = Objects.requireNonNullElse(keyPrefixes.floor(keys.start()), keys.start());
-        return request.withKeyPrefixes(List.copyOf(keyPrefixes.subSet(firstPrefix, keys.end())));
+        return request.withSubranges(keyPrefixes.subSet(firstPrefix, keys.end()).stream()
+                .map(prefix -> KeyRange.ofPrefix(prefix).intersect(keys))
+                .filter(rowKeys -> !rowKeys.isEmpty())
+                .toList());
     }
 }

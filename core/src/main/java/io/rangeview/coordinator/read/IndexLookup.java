@@ -5,17 +5,14 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
-import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.IndexKeys;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,8 +32,8 @@ public final class IndexLookup {
     private final List<Restriction> restrictions;
     private final Function<ReadRequest, CompletableFuture<ReadResult>> reader;
 
-    /** Requires a row to have a term of {@code index} with one of {@code tokens}, of which there is at least one. */
-    public record Restriction(Table index, List<Long> tokens) {}
+    /** Requires a row to have a term of {@code index} with one of {@code termHashes}, of which there is at least one. */
+    public record Restriction(Table index, List<Long> termHashes) {}
 
     public IndexLookup(
             Table baseTable,
@@ -58,50 +55,66 @@ public final class IndexLookup {
     }
 
     private CompletableFuture<IndexCandidates> readIndex(Restriction restriction, KeyRange baseKeys, int entryLimit) {
-        Table index = restriction.index();
-        int tokenEntryLimit = Math.ceilDiv(entryLimit, restriction.tokens().size());
-        Set<Long> tokens = new LinkedHashSet<>(restriction.tokens());
-        if (index.getIndex().target() != IndexDefinition.Target.WHOLE_VALUE) {
-            tokens.add(IndexKeys.OVERFLOW_TOKEN);
-        }
-        return collectResults(tokens.stream()
-                        .map(token -> readEntries(index, token, baseKeys, tokenEntryLimit))
+        int termEntryLimit = Math.ceilDiv(entryLimit, restriction.termHashes().size());
+        return collectResults(restriction.termHashes().stream()
+                        .map(termHash -> readEntries(restriction.index(), termHash, baseKeys, termEntryLimit))
                         .toList())
                 .thenApply(IndexCandidates::computeUnion);
     }
 
-    private CompletableFuture<IndexCandidates> readEntries(Table index, long token, KeyRange baseKeys, int entryLimit) {
+    private CompletableFuture<IndexCandidates> readEntries(
+            Table index, long termHash, KeyRange baseKeys, int entryLimit) {
         Column column = index.getIndex().getColumn(baseTable);
-        boolean selectsPartitions = column.isStatic() || column.kind() == ColumnKind.PARTITION_KEY;
         // The entry of a static value precedes the rows that it stands for.
-        KeyRange entryBaseKeys =
-                column.isStatic() ? baseKeys.withStart(RowKeys.findPartitionStart(baseKeys.start())) : baseKeys;
+        List<KeyRange> entryKeys = new IndexKeys(index)
+                .listEntryKeys(
+                        termHash,
+                        column.isStatic()
+                                ? baseKeys.withStart(RowKeys.findPartitionStart(baseKeys.start()))
+                                : baseKeys);
         ReadRequest request = new ReadRequest(
                 index.id(),
                 schemaVersion,
-                IndexKeys.getEntryKeys(index.id(), token, entryBaseKeys),
+                entryKeys.getFirst().withEnd(entryKeys.getLast().end()),
                 false,
                 SELECTORS,
                 entryLimit,
                 !index.getIndex().allowsStaleLookups());
-        return reader.apply(request).thenApply(result -> decodeResult(result, baseKeys, selectsPartitions));
+        return reader.apply(entryKeys.size() == 1 ? request : request.withSubranges(entryKeys))
+                .thenCompose(result -> {
+                    IndexCandidates candidates =
+                            new IndexCandidates(decodePrefixes(result, column), baseKeys.end(), result.warnings());
+                    KeyRange remainingEntries = result.remainingKeys();
+                    if (remainingEntries == null) {
+                        return CompletableFuture.completedFuture(candidates);
+                    }
+                    if (entryKeys.getLast().contains(remainingEntries.start())) {
+                        // The entry of a partition or of a truncated key can precede the first key.
+                        KeyRange remainingKeys = baseKeys.intersect(
+                                baseKeys.withStart(IndexKeys.decodeBound(baseTable.id(), remainingEntries.start())));
+                        return CompletableFuture.completedFuture(candidates.truncateAt(remainingKeys.start()));
+                    }
+                    // The result has only overflow entries. The keys of half of them leave room for the term's own.
+                    NavigableSet<byte[]> prefixes = candidates.keyPrefixes();
+                    KeyRange firstHalf = baseKeys.withEnd(prefixes.stream()
+                            .skip(prefixes.size() / 2)
+                            .findFirst()
+                            .orElse(baseKeys.start()));
+                    return firstHalf.isEmpty()
+                            ? CompletableFuture.completedFuture(candidates.truncateAt(baseKeys.start()))
+                            : readEntries(index, termHash, firstHalf, entryLimit);
+                });
     }
 
-    private IndexCandidates decodeResult(ReadResult result, KeyRange baseKeys, boolean selectsPartitions) {
+    private NavigableSet<byte[]> decodePrefixes(ReadResult result, Column column) {
+        boolean selectsPartitions = column.isStatic() || column.kind() == ColumnKind.PARTITION_KEY;
         NavigableSet<byte[]> keyPrefixes = new TreeSet<>(Arrays::compareUnsigned);
         ByteReader rows = new ByteReader(result.rows());
         while (rows.hasRemaining()) {
             byte[] baseKey = IndexKeys.decodeCell(baseTable.id(), rows.readRaw(rows.readInt()));
-            keyPrefixes.add(selectsPartitions ? RowKeys.getStaticRowKey(baseKey) : baseKey);
+            keyPrefixes.add(selectsPartitions ? RowKeys.findPartitionStart(baseKey) : baseKey);
         }
-        KeyRange remainingEntries = result.remainingKeys();
-        if (remainingEntries == null) {
-            return new IndexCandidates(keyPrefixes, baseKeys.end(), result.warnings());
-        }
-        byte[] endKey = keyPrefixes.isEmpty()
-                ? IndexKeys.decodeKey(baseTable.id(), remainingEntries.start())
-                : KeyRange.ofPrefix(keyPrefixes.getLast()).end();
-        return new IndexCandidates(keyPrefixes, endKey, result.warnings());
+        return keyPrefixes;
     }
 
     private static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {

@@ -154,8 +154,8 @@ final class ChangeRecorder {
                             oldRow,
                             newRow,
                             editor,
-                            (token, entry, isInsert) -> segmentChanges.add(
-                                    recordIndexChange(view.getView().id(), token, entry, isInsert)));
+                            (termHash, entry, isInsert) -> segmentChanges.add(
+                                    recordIndexChange(view.getView().id(), termHash, entry, isInsert)));
                 }
             } else if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
                 ViewRow oldViewRow = view.deriveRow(oldInput);
@@ -225,7 +225,7 @@ final class ChangeRecorder {
         }
     }
 
-    private SegmentChange recordIndexChange(int indexId, long token, ViewRow entry, boolean isInsert) {
+    private SegmentChange recordIndexChange(int indexId, long termHash, ViewRow entry, boolean isInsert) {
         int viewRange = entry.getViewRange(layout);
         deltas.addDelta(
                 index,
@@ -239,7 +239,7 @@ final class ChangeRecorder {
                         viewRange,
                         -entry.computeHash(),
                         SegmentChange.Kind.DELETE,
-                        Values.encodeBigint(token));
+                        Values.encodeBigint(termHash));
     }
 
     private SegmentChange recordDelta(

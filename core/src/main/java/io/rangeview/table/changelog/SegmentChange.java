@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The effect of one base row change on one segment. A row that changes its view key has two: a delete, then an insert.
  *
  * @param removedKey the deleted view key if {@code kind} is {@code DELETE}, and otherwise null. It is empty if it must be derived from {@link
- *     RowChange#oldKeyValues}. For an index it is the 8 bytes of the term's token
+ *     RowChange#oldKeyValues}. For an index it is the 8 bytes of the term's hash
  */
 public record SegmentChange(int viewId, int viewRange, long digestDelta, Kind kind, byte @Nullable [] removedKey)
         implements Encodable {

@@ -41,7 +41,7 @@ public final class ReadThrottle {
     private static final int GUARANTEED_WAITING_READS = 8;
 
     /** A read of more rows by their keys waits among the scans. */
-    private static final int MAX_POINT_READ_PREFIXES = 128;
+    private static final int MAX_POINT_READ_SUBRANGES = 128;
 
     /** A value is copied from the store into a growing buffer, and from there into the result. */
     private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
@@ -274,7 +274,7 @@ public final class ReadThrottle {
      */
     public Read createRead(ReadRequest request, long deadlineNanos, Consumer<Reply> refusalCallback) {
         if (request.isScan()
-                && (request.keyPrefixes().isEmpty() || request.keyPrefixes().size() > MAX_POINT_READ_PREFIXES)) {
+                && (request.subranges().isEmpty() || request.subranges().size() > MAX_POINT_READ_SUBRANGES)) {
             return new Read(scanQueue, deadlineNanos, refusalCallback);
         }
         lastPartitionReadNanos = runtime.getNowNanos();

@@ -70,9 +70,9 @@ public final class RowReader {
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;
-        try (StoreIterator iterator = request.keyPrefixes().isEmpty()
+        try (StoreIterator iterator = request.subranges().isEmpty()
                 ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
-                : new KeyPrefixIterator(snapshot, request)) {
+                : new SubrangeIterator(snapshot, request)) {
             while (iterator.next()) {
                 int rowOffset = output.getLength();
                 if (boundary != null) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +22,15 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry has no expiry: it stays until its value is removed from the base row, and lookups test that row. Its record follows
  * from its key, so an entry is inserted or deleted, and never updated.
  *
- * <p>A row may precede its index, so no limit on writes could bound its entries. A row beyond the limits has one entry instead, with {@link
- * IndexKeys#OVERFLOW_TOKEN}. The limits are part of the disk format.
+ * <p>A row may precede its index, so no limit on writes could bound its entries. A row beyond the limit has overflow entries
+ * instead. The limit is part of the disk format.
  */
 public final class IndexFunction {
     public static final int MAX_TERMS_PER_ROW = 4096;
 
-    private static final int MAX_KEY_BYTES_PER_ROW = 1 << 20;
-    private static final long[] NO_TOKENS = new long[0];
+    private static final long[] NO_HASHES = new long[0];
 
-    private final int indexId;
+    private final IndexKeys keys;
     private final Column column;
     private final IndexDefinition.Target target;
     private final List<CqlType> termTypes;
@@ -38,11 +38,11 @@ public final class IndexFunction {
 
     /** Takes an entry that only one of two versions of a base row has. */
     public interface ChangeVisitor {
-        void visitChange(long token, ViewRow entry, boolean isInsert);
+        void visitChange(long termHash, ViewRow entry, boolean isInsert);
     }
 
     IndexFunction(Table baseTable, Table index) {
-        this.indexId = index.id();
+        this.keys = new IndexKeys(index);
         this.column = index.getIndex().getColumn(baseTable);
         this.target = index.getIndex().target();
         this.termTypes = target.getTermTypes(column.type());
@@ -55,7 +55,7 @@ public final class IndexFunction {
 
     /** Returns whether one base row can have several entries. */
     public boolean isMultiValued() {
-        return target != IndexDefinition.Target.WHOLE_VALUE;
+        return keys.isMultiValued();
     }
 
     /** Returns an upper bound of the number of entries of {@code row}, without loading a value. */
@@ -69,8 +69,8 @@ public final class IndexFunction {
     List<ViewRow> deriveEntries(byte[] baseKey, BaseRow row, ValueLoader loader) {
         ViewRecord record = createRecord(baseKey);
         List<ViewRow> entries = new ArrayList<>(1);
-        for (long token : deriveTokens(baseKey, row, loader)) {
-            entries.add(new ViewRow(deriveKey(token, baseKey), record));
+        for (long termHash : deriveTermHashes(row, loader)) {
+            entries.add(new ViewRow(deriveKey(termHash, baseKey), record));
         }
         return entries;
     }
@@ -78,55 +78,52 @@ public final class IndexFunction {
     /** Passes the deleted entries to {@code visitor}, and then the inserted ones. */
     public void visitChanges(
             byte[] baseKey, BaseRow oldRow, BaseRow newRow, ValueLoader loader, ChangeVisitor visitor) {
-        long[] oldTokens = deriveTokens(baseKey, oldRow, loader);
-        long[] newTokens = deriveTokens(baseKey, newRow, loader);
+        long[] oldHashes = deriveTermHashes(oldRow, loader);
+        long[] newHashes = deriveTermHashes(newRow, loader);
         ViewRecord record = createRecord(baseKey);
-        for (long token : oldTokens) {
-            if (Arrays.binarySearch(newTokens, token) < 0) {
-                visitor.visitChange(token, new ViewRow(deriveKey(token, baseKey), record), false);
+        for (long termHash : oldHashes) {
+            if (Arrays.binarySearch(newHashes, termHash) < 0) {
+                visitor.visitChange(termHash, new ViewRow(deriveKey(termHash, baseKey), record), false);
             }
         }
-        for (long token : newTokens) {
-            if (Arrays.binarySearch(oldTokens, token) < 0) {
-                visitor.visitChange(token, new ViewRow(deriveKey(token, baseKey), record), true);
+        for (long termHash : newHashes) {
+            if (Arrays.binarySearch(oldHashes, termHash) < 0) {
+                visitor.visitChange(termHash, new ViewRow(deriveKey(termHash, baseKey), record), true);
             }
         }
     }
 
     /** Returns the stored key of an entry. */
-    public byte[] deriveKey(long token, byte[] baseKey) {
-        byte[] key = IndexKeys.encodeKey(indexId, token, baseKey);
+    public byte[] deriveKey(long termHash, byte[] baseKey) {
+        byte[] key = keys.encodeKey(termHash, baseKey);
         return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
     }
 
-    /** Returns distinct tokens in ascending order. */
-    private long[] deriveTokens(byte[] baseKey, BaseRow row, ValueLoader loader) {
+    /** Returns distinct termHashes in ascending order. */
+    private long[] deriveTermHashes(BaseRow row, ValueLoader loader) {
         Cell cell = Cell.find(row.cells(), column.id());
         if (cell == null || cell.isTombstone()) {
-            return NO_TOKENS;
+            return NO_HASHES;
         }
         byte[] value = loader.loadValue(cell);
         try {
-            return isMultiValued()
-                    ? computeElementTokens(value, Math.min(MAX_TERMS_PER_ROW, MAX_KEY_BYTES_PER_ROW / baseKey.length))
-                    : new long[] {IndexKeys.computeToken(termTypes, List.of(value))};
+            return isMultiValued() ? hashElements(value) : new long[] {IndexKeys.hashTerm(termTypes, List.of(value))};
         } catch (RuntimeException failure) {
             ViewFunction.validateStoredValue(column, value);
             throw failure;
         }
     }
 
-    private long[] computeElementTokens(byte[] collection, int maxTermCount) {
-        if (new ByteReader(collection).readInt() > maxTermCount) {
-            return new long[] {IndexKeys.OVERFLOW_TOKEN};
+    private long[] hashElements(byte[] collection) {
+        if (new ByteReader(collection).readInt() > MAX_TERMS_PER_ROW) {
+            return LongStream.range(0, IndexKeys.GROUP_COUNT).toArray();
         }
         List<byte[]> elements = ((CollectionType) column.type()).decodeElements(collection);
         int entryWidth = column.type().getSubtypes().size();
         int termOffset = target == IndexDefinition.Target.VALUES ? entryWidth - 1 : 0;
         return IntStream.range(0, elements.size() / entryWidth)
                 .map(entryIndex -> entryIndex * entryWidth + termOffset)
-                .mapToLong(
-                        start -> IndexKeys.computeToken(termTypes, elements.subList(start, start + termTypes.size())))
+                .mapToLong(start -> IndexKeys.hashTerm(termTypes, elements.subList(start, start + termTypes.size())))
                 .sorted()
                 .distinct()
                 .toArray();

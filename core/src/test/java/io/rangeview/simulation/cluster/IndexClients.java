@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The workload on the {@link Parcels}: writes of indexed columns, new indexes, and lookups in small batches. The candidates of a lookup must be
@@ -92,12 +93,12 @@ final class IndexClients {
             visitStoredRows(table, (store, rows) -> {
                 Cell cell = Cell.find(BaseRow.decodeLiveCells(rows.getValue()).cells(), column.id());
                 if (cell != null) {
-                    listTokens(
+                    listTermHashes(
                                     column,
                                     ValueLoader.forStoredRow(store, rows.getKey())
                                             .loadValue(cell))
-                            .forEach(token -> expectedKeys.add(
-                                    HexFormat.of().formatHex(IndexKeys.encodeKey(index.id(), token, rows.getKey()))));
+                            .forEach(termHash -> expectedKeys.add(
+                                    HexFormat.of().formatHex(new IndexKeys(index).encodeKey(termHash, rows.getKey()))));
                 }
             });
             Set<String> storedKeys = new TreeSet<>();
@@ -128,11 +129,11 @@ final class IndexClients {
         }
     }
 
-    private static List<Long> listTokens(Column column, byte[] value) {
+    private static List<Long> listTermHashes(Column column, byte[] value) {
         List<byte[]> terms = column.type() instanceof CollectionType type ? type.decodeElements(value) : List.of(value);
         return terms.size() > IndexFunction.MAX_TERMS_PER_ROW
-                ? List.of(IndexKeys.OVERFLOW_TOKEN)
-                : terms.stream().map(IndexClients::computeToken).toList();
+                ? LongStream.range(0, IndexKeys.GROUP_COUNT).boxed().toList()
+                : terms.stream().map(IndexClients::hashTerm).toList();
     }
 
     private void sendRequest(Machine machine) {
@@ -227,7 +228,7 @@ final class IndexClients {
         int term = random.nextInt(Parcels.TERM_COUNT);
         int entryLimit = random.nextBoolean() ? 8 : Parcels.ROW_COUNT + 1;
         List<IndexLookup.Restriction> restrictions =
-                List.of(new IndexLookup.Restriction(index, List.of(computeToken(Values.encodeInt(term)))));
+                List.of(new IndexLookup.Restriction(index, List.of(hashTerm(Values.encodeInt(term)))));
         KeyRange keys = RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE);
         long startNanos = simulator.getNowNanos();
         clients.send(
@@ -281,7 +282,7 @@ final class IndexClients {
         return new RowOperation.Upsert(clustering, false, List.of(new RowOperation.Assignment(column.id(), value)));
     }
 
-    private static long computeToken(byte[] term) {
-        return IndexKeys.computeToken(List.of(ScalarType.INT), List.of(term));
+    private static long hashTerm(byte[] term) {
+        return IndexKeys.hashTerm(List.of(ScalarType.INT), List.of(term));
     }
 }

@@ -36,6 +36,7 @@ record IndexScanner(
             if (position.isPresent() || !sink.shouldContinue()) {
                 return CompletableFuture.completedFuture(Optional.of(findPosition(remainingKeys.start())));
             }
+            source.checkTimeout();
             return lookup.findCandidates(remainingKeys, MAX_BATCH_ENTRIES)
                     .thenCompose(nextCandidates -> scanFrom(remainingKeys, nextCandidates));
         });

@@ -50,6 +50,14 @@ final class RangeScanner {
         Source(CompiledSelect select, Execution execution, long startNanos) {
             this(select, execution, startNanos, new PageSnapshots(execution.database()));
         }
+
+        void checkTimeout() {
+            if (execution.clock().getMonotonicNanos() - startNanos > TIMEOUT_NANOS) {
+                throw new QueryException(
+                        QueryException.Kind.READ_TIMEOUT,
+                        "the scan exceeded " + QueryLimits.SCAN_TIMEOUT_MILLIS + " ms; split it into token ranges");
+            }
+        }
     }
 
     /**
@@ -321,12 +329,7 @@ final class RangeScanner {
 
     private ReadRequest createRequest(ScanPosition position, List<SnapshotId> readSnapshotIds) {
         Execution execution = source.execution();
-        long nowNanos = getNowNanos();
-        if (nowNanos - source.startNanos() > TIMEOUT_NANOS) {
-            throw new QueryException(
-                    QueryException.Kind.READ_TIMEOUT,
-                    "the scan exceeded " + QueryLimits.SCAN_TIMEOUT_MILLIS + " ms; split it into token ranges");
-        }
+        source.checkTimeout();
         CompiledSelect select = source.select();
         ReadRequest request = new ReadRequest(
                 select.table.id(),

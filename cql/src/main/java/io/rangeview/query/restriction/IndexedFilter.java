@@ -85,11 +85,10 @@ public record IndexedFilter(Table index, RowFilter filter) {
         }
         List<CqlType> types =
                 definition.target().getTermTypes(definition.getColumn(table).type());
-        List<Long> tokens = operands.stream()
-                .map(term -> IndexKeys.computeToken(types, term))
-                .toList();
-        // Without an operand no row matches, so any token gives the right result.
-        return new IndexLookup.Restriction(index, tokens.isEmpty() ? List.of(Long.MIN_VALUE) : tokens);
+        List<Long> termHashes =
+                operands.stream().map(term -> IndexKeys.hashTerm(types, term)).toList();
+        // Without an operand no row matches, so any termHash gives the right result.
+        return new IndexLookup.Restriction(index, termHashes.isEmpty() ? List.of(Long.MIN_VALUE) : termHashes);
     }
 
     private static boolean isIndexOf(Table index, Relation relation, Table table) {

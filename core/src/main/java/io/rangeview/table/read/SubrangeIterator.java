@@ -10,27 +10,27 @@ import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates forward over the rows of a request that start with one of its {@link ReadRequest#keyPrefixes}. */
-final class KeyPrefixIterator implements StoreIterator {
+/** Iterates forward over the rows of a request that are in its {@link ReadRequest#subranges}. */
+final class SubrangeIterator implements StoreIterator {
     private final StoreReader snapshot;
     private final KeyRange keys;
-    private final Iterator<byte[]> prefixes;
+    private final Iterator<KeyRange> subranges;
     private @Nullable StoreIterator rows;
 
-    KeyPrefixIterator(StoreReader snapshot, ReadRequest request) {
+    SubrangeIterator(StoreReader snapshot, ReadRequest request) {
         this.snapshot = snapshot;
         this.keys = request.keys();
-        this.prefixes = request.keyPrefixes().iterator();
+        this.subranges = request.subranges().iterator();
     }
 
     @Override
     public boolean next() {
         while (rows == null || !rows.next()) {
             close();
-            if (!prefixes.hasNext()) {
+            if (!subranges.hasNext()) {
                 return false;
             }
-            KeyRange rowKeys = KeyRange.ofPrefix(prefixes.next()).intersect(keys);
+            KeyRange rowKeys = subranges.next().intersect(keys);
             if (!rowKeys.isEmpty()) {
                 rows = snapshot.openIterator(Family.ROWS, rowKeys.start(), rowKeys.end(), false, false);
             }
