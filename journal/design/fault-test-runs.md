@@ -184,5 +184,5 @@ These ran on 9216da41. The history checker passed seed 862419 in 480 s with 22 k
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
-| `witness_drift` 93 | An acknowledged delete is lost | A replica skipped it by injection while the third was down, and then needed a snapshot. The two others' own checks did not decide, and the simulated operator kept the wrong one. Whether those checks could have decided is not examined |
-| `witness_layout_changes` 190 | A replica move misses the recovery timeout | Not examined. In `layout_changes` 21 of an earlier build, a row snapshot with tiny chunks took rounds of 113, 48 and 14 s |
+| `witness_drift` 93 | An acknowledged delete is lost | A replica skipped it by injection while the third was down, and then needed a snapshot. The intact replica had [trimmed the entries of its audit](../bugs/drift/trimmed-audit-entries.md), and the simulated operator kept the wrong one. Fixed |
+| `witness_layout_changes` 190 | A replica move misses the recovery timeout | [One worker task for each chunk](../bugs/membership/slow-snapshot-chunks.md). Fixed |

@@ -64,16 +64,19 @@ public final class ChangeLog {
     }
 
     /**
-     * Returns a deletion of the oldest records that end before {@code keptIndex} and are either older than {@code
-     * cutoffTimeMicros} or start before {@code cutoffByteOffset}. It is empty if there are none.
+     * Returns a deletion of the oldest records that end before {@code keptIndex} and either start before {@code cutoffByteOffset}, or are
+     * older than {@code cutoffTimeMicros} and end at {@code verifiedIndex} at the latest. It is empty if there are none.
+     *
+     * @param verifiedIndex the last index that a majority has confirmed. An audit needs the later records, however old they are
      */
-    public WriteSet planTrim(long keptIndex, long cutoffTimeMicros, long cutoffByteOffset) {
+    public WriteSet planTrim(long keptIndex, long verifiedIndex, long cutoffTimeMicros, long cutoffByteOffset) {
         long lastTrimmedIndex = 0;
         try (StoreIterator iterator = openIterator(0, false)) {
             for (int count = 0; count < MAX_TRIMMED_RECORDS && iterator.next(); count++) {
                 ChangeLogRecord record = ChangeLogRecord.decode(iterator.getValue());
                 boolean isExpired =
-                        record.leaderTimeMicros() < cutoffTimeMicros || record.byteOffset() < cutoffByteOffset;
+                        (record.leaderTimeMicros() < cutoffTimeMicros && record.getLastIndex() <= verifiedIndex)
+                                || record.byteOffset() < cutoffByteOffset;
                 if (!isExpired || record.getLastIndex() >= keptIndex) {
                     break;
                 }

@@ -48,9 +48,10 @@ final class ChangeLogTrimmer {
         runtime.backgroundWorkers()
                 .submit(
                         () -> {
+                            long verifiedIndex = VerifiedIndexes.loadIndex(replica.getStore(), replica.getKeyspace());
                             replica.getStore()
                                     .write(changeLog.planTrim(
-                                            keptIndex, cutoffTimeMicros, extent.byteCount() - maxBytes));
+                                            keptIndex, verifiedIndex, cutoffTimeMicros, extent.byteCount() - maxBytes));
                             try (StoreIterator records = changeLog.openIterator(0, false)) {
                                 return records.next()
                                         ? extent.byteCount()

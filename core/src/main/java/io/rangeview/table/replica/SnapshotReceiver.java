@@ -58,6 +58,7 @@ final class SnapshotReceiver {
     private final ReplicaEnvironment environment;
     private final RangeStore store;
     private final RangeMember member;
+    private final TaskBatcher tasks;
     private final StoredRange marker;
     private final boolean isDrifted;
     private @Nullable SnapshotBase intactBase;
@@ -114,6 +115,7 @@ final class SnapshotReceiver {
         this.environment = environment;
         this.store = store;
         this.member = member;
+        this.tasks = new TaskBatcher(member.getBarrier(), environment.runtime().backgroundWorkers());
         this.marker = new StoredRange(member.getEpoch(), position, null);
         this.intactBase = intactBase;
         this.isDrifted = isDrifted;
@@ -396,7 +398,7 @@ final class SnapshotReceiver {
     /** Runs the tasks one at a time, in the order of the calls. Once the receiver has ended, it starts none. */
     private <T> void runOnWorker(Supplier<T> task, Consumer<T> callback) {
         if (stage != Stage.ENDED) {
-            member.getBarrier().submitExclusively(environment.runtime().backgroundWorkers(), task, result -> {
+            tasks.submitTask(task, result -> {
                 if (stage != Stage.ENDED) {
                     callback.accept(result);
                 }

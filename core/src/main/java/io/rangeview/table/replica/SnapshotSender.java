@@ -25,6 +25,8 @@ import io.rangeview.table.snapshot.SnapshotChunker;
 import io.rangeview.table.snapshot.SnapshotRequest;
 import io.rangeview.transport.transfer.ChunkSource;
 import io.rangeview.transport.transfer.TransferEndpoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,11 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     /** The event loop only copies such a chunk, and each costs six wake-ups of threads. */
     private static final int FILE_CHUNK_BYTES = 2 * ChunkSource.CHUNK_BYTES;
 
+    /** A busy node delays each task of a background worker, so one task reads up to this many chunks, and ends at {@link #READ_AHEAD_BYTES}. */
+    private static final int READ_AHEAD_CHUNKS = 8;
+
+    private static final int READ_AHEAD_BYTES = 2 * FILE_CHUNK_BYTES;
+
     private final ReplicaEnvironment environment;
     private final Stores stores;
     private final MemoryAccount changedRowMemory;
@@ -54,6 +61,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private final Map<Requester, Long> requestNanosByRequester = new HashMap<>();
 
     private record Requester(long nodeId, int range) {}
+
+    private record ReadChunk(ChunkSource.Chunk chunk, int rowCount) {}
 
     SnapshotSender(ReplicaEnvironment environment, Stores stores, IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.environment = environment;
@@ -111,10 +120,12 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private final long receiverId;
         private final BaseReplica replica;
         private final Set<Integer> sentDamagedTableIds;
+        private final ArrayDeque<ReadChunk> unsentChunks = new ArrayDeque<>();
         private SnapshotRequest request;
         private @Nullable RangeScan scan;
         private @Nullable SnapshotChunker chunker;
         private long changedRowBytes;
+        private long unsentBytes;
 
         /** Null if the range is sent as rows. */
         private @Nullable RangeCheckpoint checkpoint;
@@ -146,6 +157,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         @Override
         public void close() {
             setChangedRowBytes(0);
+            addUnsentBytes(-unsentBytes);
             if (scan != null) {
                 scan.close();
             }
@@ -291,21 +303,33 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         }
 
         private void startRead(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
-            RangeCheckpoint files = checkpoint;
-            if (files != null) {
-                environment
-                        .runtime()
-                        .backgroundWorkers()
-                        .submit(() -> readFileChunk(files), chunk -> sendChunk(chunk, 0, callback));
+            if (!unsentChunks.isEmpty()) {
+                sendNextChunk(callback);
                 return;
             }
             environment
                     .runtime()
                     .backgroundWorkers()
-                    .submit(() -> CheckedRead.run(() -> readNextChunk(openedScan)), read -> finishRead(read, callback));
+                    .submit(() -> CheckedRead.run(() -> readChunks(openedScan)), read -> finishRead(read, callback));
         }
 
-        private SnapshotChunk readNextChunk(RangeScan openedScan) {
+        /** An empty chunk is a step of a check, which is long enough for one task. */
+        private List<ReadChunk> readChunks(RangeScan openedScan) {
+            List<ReadChunk> chunks = new ArrayList<>();
+            long byteCount = 0;
+            Chunk last;
+            do {
+                chunks.add(checkpoint != null ? new ReadChunk(readFileChunk(checkpoint), 0) : readRowChunk(openedScan));
+                last = chunks.getLast().chunk();
+                byteCount += last.byteCount();
+            } while (!last.isLast()
+                    && last.byteCount() > 0
+                    && byteCount < READ_AHEAD_BYTES
+                    && chunks.size() < READ_AHEAD_CHUNKS);
+            return chunks;
+        }
+
+        private ReadChunk readRowChunk(RangeScan openedScan) {
             if (chunker == null) {
                 chunker = new SnapshotChunker(
                         openedScan,
@@ -316,7 +340,14 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             }
             SnapshotChunk chunk = chunker.readChunk();
             setChangedRowBytes(chunker.getChangedRowBytes());
-            return chunk;
+            return new ReadChunk(
+                    new Chunk(chunk, chunk.countBytes(), chunk.isLast()),
+                    chunk.rows().size());
+        }
+
+        private void addUnsentBytes(long byteCount) {
+            environment.getAccount(MemoryUse.TRANSFER_CHUNKS).addBytes(byteCount);
+            unsentBytes += byteCount;
         }
 
         private void setChangedRowBytes(long byteCount) {
@@ -324,29 +355,35 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             changedRowBytes = byteCount;
         }
 
-        private void finishRead(CheckedRead<SnapshotChunk> read, Consumer<@Nullable Chunk> callback) {
+        private void finishRead(CheckedRead<List<ReadChunk>> read, Consumer<@Nullable Chunk> callback) {
             if (read.driftCause() != null) {
                 replica.reportDrift(read.driftCause());
             }
-            SnapshotChunk content = read.value();
-            if (content == null) {
+            List<ReadChunk> chunks = read.value();
+            if (chunks == null) {
                 callback.accept(null);
-            } else {
-                sendChunk(
-                        new Chunk(content, content.countBytes(), content.isLast()),
-                        content.rows().size(),
-                        callback);
+                return;
             }
+            unsentChunks.addAll(chunks);
+            chunks.forEach(unsent -> addUnsentBytes(unsent.chunk().byteCount()));
+            sendNextChunk(callback);
         }
 
-        private void sendChunk(Chunk chunk, int rowCount, Consumer<@Nullable Chunk> callback) {
+        private void sendNextChunk(Consumer<@Nullable Chunk> callback) {
+            ReadChunk next = unsentChunks.removeFirst();
+            Chunk chunk = next.chunk();
+            addUnsentBytes(-chunk.byteCount());
             if (replica.isClosed()) {
                 callback.accept(null);
                 return;
             }
             environment
                     .maintenanceBudget()
-                    .paceRead(MaintenancePriority.RESTORE, chunk.byteCount(), rowCount, () -> callback.accept(chunk));
+                    .paceRead(
+                            MaintenancePriority.RESTORE,
+                            chunk.byteCount(),
+                            next.rowCount(),
+                            () -> callback.accept(chunk));
         }
     }
 }

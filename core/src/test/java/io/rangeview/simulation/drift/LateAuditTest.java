@@ -1,0 +1,51 @@
+package io.rangeview.simulation.drift;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LateAuditTest {
+    private static final Duration RETENTION = Duration.ofSeconds(3);
+    private static final int ROW_COUNT = 2;
+    private static final int OLD_DRIVER = 1;
+    private static final int NEW_DRIVER = 2;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void findsAMissedUpdateThatIsOlderThanTheChangeLogRetention(int driftedIndex) {
+        ShipmentCluster cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),
+                ShipmentCluster.createOptions(RETENTION, NodeOptions.DEFAULT.queueBytes()),
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, OLD_DRIVER, 10);
+        cluster.getMachine(2).getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
+        cluster.getMachine(driftedIndex).skipWrite();
+        for (int id = 0; id < ROW_COUNT; id++) {
+            var _ = cluster.startWrite(
+                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER, 10)));
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        cluster.runFor(Duration.ofMinutes(5));
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        for (Machine machine : cluster.getMachines().subList(0, 2)) {
+            assertThat(ShipmentCluster.listValues(cluster.listStoredRows(machine, Shipments.TABLE), Shipments.DRIVER))
+                    .containsExactly(NEW_DRIVER, NEW_DRIVER);
+        }
+    }
+}
