@@ -2,7 +2,6 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.Encodable;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.Reply;
@@ -10,6 +9,8 @@ import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcEndpoint;
+import io.rangeview.transport.rpc.RpcRoute;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -17,22 +18,19 @@ import org.agrona.collections.Long2ObjectHashMap;
  * dropped (invariant I16).
  *
  * <pre>
- * request   0, call id (8 bytes), attempt (varint), range (varint), {@link RangeRequest},
+ * request   attempt (varint), range (varint), {@link RangeRequest},
  *           the sender's monotonic clock (8 bytes), the nanoseconds until the deadline (varint)
- * reply     1, call id (8 bytes), attempt (varint), {@link Reply}
- * relayed   2, the ids of its origin and its destination (8 bytes each), a request or a reply
+ * response  attempt (varint), {@link Reply}
  * </pre>
  */
 final class RequestChannel {
-    private static final int REQUEST_TAG = 0;
-    private static final int REPLY_TAG = 1;
-    private static final int RELAYED_TAG = 2;
     private static final int MAX_SMALL_RESULT_BYTES = 64 << 10;
     private static final int MIN_CONGESTED_BYTES = 1 << 20;
 
     private final CoordinatorEnvironment environment;
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcEndpoint endpoint;
     private final long congestedBytes;
     private final Long2ObjectHashMap<SenderClock> clocksBySenderId = new Long2ObjectHashMap<>();
     private final RequestHandler requestHandler;
@@ -52,7 +50,12 @@ final class RequestChannel {
         this.transport = environment.transport();
         this.requestHandler = requestHandler;
         this.replyHandler = replyHandler;
-        transport.setHandler(Channel.REQUEST, this::handleMessage);
+        this.endpoint = new RpcEndpoint(
+                runtime.nodeId(),
+                transport,
+                Channel.REQUEST,
+                this::handleRequest,
+                (callId, reader) -> replyHandler.handleReply(callId, reader.readVarInt(), Reply.readFrom(reader)));
         transport.addPeerListener((nodeId, _) -> clocksBySenderId.remove(nodeId));
     }
 
@@ -70,55 +73,17 @@ final class RequestChannel {
             return;
         }
         long nowNanos = runtime.getNowNanos();
-        sendMessage(call.getTargetId(), destinationId, writer -> {
-            writer.writeByte(REQUEST_TAG)
-                    .writeLong(callId)
-                    .writeVarLong(attempt)
-                    .writeVarLong(call.getRange());
+        endpoint.sendRequest(new RpcRoute(call.getTargetId(), destinationId), callId, writer -> {
+            writer.writeVarLong(attempt).writeVarLong(call.getRange());
             request.writeTo(writer);
             writer.writeLong(nowNanos).writeVarLong(Math.max(0, call.getDeadlineNanos() - nowNanos));
         });
     }
 
-    private void sendMessage(long peerId, long destinationId, Encodable message) {
-        transport.send(
-                peerId,
-                Channel.REQUEST,
-                peerId == destinationId ? message : wrapMessage(runtime.nodeId(), destinationId, message));
-    }
-
-    private static Encodable wrapMessage(long originId, long destinationId, Encodable message) {
-        return writer -> message.writeTo(
-                writer.writeByte(RELAYED_TAG).writeLong(originId).writeLong(destinationId));
-    }
-
     /** A relay that cannot reach the destination answers the request itself, and so names the leader that it knows. */
-    private void handleMessage(long peerId, ByteReader reader) {
-        int tag = reader.readByte();
-        if (tag != RELAYED_TAG) {
-            handleContent(peerId, peerId, tag == REPLY_TAG, reader);
-            return;
-        }
-        long originId = reader.readLong();
-        long destinationId = reader.readLong();
-        if (destinationId != runtime.nodeId() && transport.isReachable(destinationId)) {
-            byte[] content = reader.readRaw(reader.getRemaining());
-            transport.send(
-                    destinationId,
-                    Channel.REQUEST,
-                    wrapMessage(originId, destinationId, writer -> writer.writeRaw(content)));
-        } else {
-            handleContent(peerId, originId, reader.readByte() == REPLY_TAG, reader);
-        }
-    }
-
-    private void handleContent(long peerId, long senderId, boolean isReply, ByteReader reader) {
-        long callId = reader.readLong();
+    private void handleRequest(RpcEndpoint.Caller caller, ByteReader reader) {
+        long senderId = caller.route().nodeId();
         int attempt = reader.readVarInt();
-        if (isReply) {
-            replyHandler.handleReply(callId, attempt, Reply.readFrom(reader));
-            return;
-        }
         int range = reader.readVarInt();
         RangeRequest request = RangeRequest.readFrom(reader);
         long nowNanos = runtime.getNowNanos();
@@ -133,7 +98,8 @@ final class RequestChannel {
                     range,
                     request,
                     deadlineNanos,
-                    reply -> sendReply(peerId, senderId, callId, attempt, refuseIfCongested(peerId, reply)));
+                    reply -> sendReply(
+                            caller, attempt, refuseIfCongested(caller.route().peerId(), reply)));
         }
     }
 
@@ -149,11 +115,7 @@ final class RequestChannel {
         return reply;
     }
 
-    private void sendReply(long peerId, long senderId, long callId, int attempt, Reply reply) {
-        sendMessage(
-                peerId,
-                senderId,
-                writer -> reply.writeTo(
-                        writer.writeByte(REPLY_TAG).writeLong(callId).writeVarLong(attempt)));
+    private void sendReply(RpcEndpoint.Caller caller, int attempt, Reply reply) {
+        endpoint.sendResponse(caller, writer -> reply.writeTo(writer.writeVarLong(attempt)));
     }
 }

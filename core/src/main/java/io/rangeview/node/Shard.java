@@ -29,7 +29,6 @@ import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.repair.RowBoundsScanner;
 import io.rangeview.repair.ScrubPacer;
 import io.rangeview.repair.digest.DigestClient;
-import io.rangeview.repair.digest.DigestMessage;
 import io.rangeview.repair.digest.DigestServer;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
@@ -179,9 +178,8 @@ final class Shard {
         this.views = new ViewHost(createSubscriberEnvironment(), shared.viewStorage(), gate);
         this.omittedRowFinder =
                 new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
-        this.digestClient = new DigestClient(runtime, maintenanceTransport, this::getMetadata);
-        var digestServer = new DigestServer(runtime, transport, metadata.getLayout(), this::findReplica, scrubber);
-        DigestMessage.routeMessages(transport, digestServer, digestClient);
+        var digestServer = new DigestServer(runtime, metadata.getLayout(), this::findReplica, scrubber);
+        this.digestClient = new DigestClient(runtime, maintenanceTransport, this::getMetadata, digestServer);
         ReadThrottle readThrottle =
                 new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), shared.memory());
         ViewReader viewReader = new ViewReader(

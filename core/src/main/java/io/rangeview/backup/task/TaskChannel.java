@@ -8,6 +8,8 @@ import io.rangeview.codec.Json;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcEndpoint;
+import io.rangeview.transport.rpc.RpcRoute;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,32 +28,28 @@ public final class TaskChannel {
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcEndpoint endpoint;
     private final BiFunction<Task, Steps, CompletableFuture<TaskResult>> executor;
     private final Map<Long, Call> callsById = new TreeMap<>();
     private final Map<Long, Execution> executionsById = new TreeMap<>();
 
-    /**
-     * A request if {@code taskType} is set. Otherwise an answer, which has no result or failure while the task runs.
-     *
-     * @param forwardedNodeId the node to which the receiver passes a request on, or null if the receiver runs it
-     */
-    private record Message(
-            long callId,
-            @Nullable Long forwardedNodeId,
-            @Nullable String taskType,
-            byte[] taskJson,
-            @Nullable TaskResult result,
-            BackupException.@Nullable Kind failureKind,
-            String failure)
+    /** It has no result or failure while the task runs. */
+    private record Answer(@Nullable TaskResult result, BackupException.@Nullable Kind failureKind, String failure)
             implements Encodable {
-        static Message createAnswer(long callId, @Nullable TaskResult result, @Nullable Throwable failure) {
+        static Answer createAnswer(@Nullable TaskResult result, @Nullable Throwable failure) {
             BackupException cause = failure == null ? null : BackupException.fromFailure(failure);
             return cause == null
-                    ? new Message(callId, null, null, new byte[0], result, null, "")
-                    : new Message(
-                            callId, null, null, new byte[0], null, cause.getKind(), String.valueOf(cause.getMessage()));
+                    ? new Answer(result, null, "")
+                    : new Answer(null, cause.getKind(), String.valueOf(cause.getMessage()));
         }
 
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeBytes(Json.encode(this));
+        }
+    }
+
+    private record Request(String taskType, byte[] taskJson) implements Encodable {
         Task decodeTask() {
             Class<?> type = Arrays.stream(Task.class.getPermittedSubclasses())
                     .filter(subclass -> subclass.getSimpleName().equals(taskType))
@@ -62,30 +60,28 @@ public final class TaskChannel {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeBytes(Json.encode(this));
+            writer.writeString(taskType).writeBytes(taskJson);
         }
     }
 
     private static final class Call {
-        final long nodeId;
-        final Message request;
+        final long id;
+        final RpcRoute route;
+        final Request request;
         final CompletableFuture<TaskResult> future = new CompletableFuture<>();
         long lastAnswerNanos;
 
-        Call(long nodeId, Message request, long nowNanos) {
-            this.nodeId = nodeId;
+        Call(long id, RpcRoute route, Request request, long nowNanos) {
+            this.id = id;
+            this.route = route;
             this.request = request;
             this.lastAnswerNanos = nowNanos;
         }
     }
 
     private static final class Execution {
-        Message answer;
+        Answer answer = Answer.createAnswer(null, null);
         long lastRequestNanos;
-
-        Execution(long callId) {
-            this.answer = Message.createAnswer(callId, null, null);
-        }
     }
 
     public TaskChannel(
@@ -95,7 +91,8 @@ public final class TaskChannel {
         this.runtime = runtime;
         this.transport = transport;
         this.executor = executor;
-        transport.setHandler(Channel.BACKUP, this::handleMessage);
+        this.endpoint =
+                new RpcEndpoint(runtime.nodeId(), transport, Channel.BACKUP, this::handleRequest, this::handleAnswer);
     }
 
     public boolean isReachable(long nodeId) {
@@ -104,26 +101,18 @@ public final class TaskChannel {
 
     /** Runs {@code task} on {@code nodeId}, which may be this node, unless {@code steps} are cancelled first. */
     public CompletableFuture<TaskResult> runTask(long nodeId, Task task, Steps steps) {
-        return startCall(nodeId, null, task, steps);
+        return startCall(RpcRoute.createDirect(nodeId), task, steps);
     }
 
     /** As {@link #runTask}, with all messages passing through {@code relayId}. */
     public CompletableFuture<TaskResult> relayTask(long relayId, long nodeId, Task task, Steps steps) {
-        return startCall(relayId, nodeId, task, steps);
+        return startCall(new RpcRoute(relayId, nodeId), task, steps);
     }
 
-    private CompletableFuture<TaskResult> startCall(
-            long nodeId, @Nullable Long forwardedNodeId, Task task, Steps steps) {
-        Message request = new Message(
-                runtime.random().nextLong(),
-                forwardedNodeId,
-                task.getClass().getSimpleName(),
-                Json.encode(task),
-                null,
-                null,
-                "");
-        Call call = new Call(nodeId, request, runtime.getNowNanos());
-        callsById.put(request.callId(), call);
+    private CompletableFuture<TaskResult> startCall(RpcRoute route, Task task, Steps steps) {
+        Request request = new Request(task.getClass().getSimpleName(), Json.encode(task));
+        Call call = new Call(runtime.random().nextLong(), route, request, runtime.getNowNanos());
+        callsById.put(call.id, call);
         pollCall(call, steps);
         return steps.awaitResult(call.future);
     }
@@ -133,68 +122,68 @@ public final class TaskChannel {
             return;
         }
         if (steps.isCancelled()
-                || !isReachable(call.nodeId)
+                || !isReachable(call.route.peerId())
                 || runtime.getNowNanos() - call.lastAnswerNanos >= TIMEOUT_NANOS) {
-            callsById.remove(call.request.callId());
+            callsById.remove(call.id);
             call.future.completeExceptionally(
-                    BackupException.createUnavailable("node " + call.nodeId + " does not answer"));
+                    BackupException.createUnavailable("node " + call.route.nodeId() + " does not answer"));
             return;
         }
-        transport.send(call.nodeId, Channel.BACKUP, call.request);
+        endpoint.sendRequest(call.route, call.id, call.request);
         runtime.loop().schedule(POLL_INTERVAL_NANOS, () -> pollCall(call, steps));
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
-        Message message = Json.decode(reader.readBytes(), Message.class);
-        if (message.taskType() != null) {
-            handleRequest(senderId, message);
-            return;
-        }
-        Call call = callsById.get(message.callId());
+    private void handleAnswer(long callId, ByteReader reader) {
+        Answer answer = Json.decode(reader.readBytes(), Answer.class);
+        Call call = callsById.get(callId);
         if (call == null) {
             return;
         }
         call.lastAnswerNanos = runtime.getNowNanos();
-        if (message.result() != null) {
-            call.future.complete(message.result());
-        } else if (message.failureKind() != null) {
-            call.future.completeExceptionally(new BackupException(message.failureKind(), message.failure()));
+        if (answer.result() != null) {
+            call.future.complete(answer.result());
+        } else if (answer.failureKind() != null) {
+            call.future.completeExceptionally(new BackupException(answer.failureKind(), answer.failure()));
         }
         if (call.future.isDone()) {
-            callsById.remove(message.callId());
+            callsById.remove(callId);
         }
     }
 
-    private void handleRequest(long senderId, Message request) {
-        long callId = request.callId();
+    private void handleRequest(RpcEndpoint.Caller caller, ByteReader reader) {
+        if (caller.isUndeliverable()) {
+            endpoint.sendResponse(
+                    caller,
+                    Answer.createAnswer(null, BackupException.createUnavailable("the node does not answer its relay")));
+            return;
+        }
+        Request request = new Request(reader.readString(), reader.readBytes());
+        long callId = caller.callId();
         Execution running = executionsById.get(callId);
         if (running != null) {
             running.lastRequestNanos = runtime.getNowNanos();
-            transport.send(senderId, Channel.BACKUP, running.answer);
+            endpoint.sendResponse(caller, running.answer);
             return;
         }
-        Execution execution = new Execution(callId);
+        Execution execution = new Execution();
         execution.lastRequestNanos = runtime.getNowNanos();
         executionsById.put(callId, execution);
         Steps steps = new Steps(runtime);
-        expireExecution(execution, steps);
-        Long forwardedNodeId = request.forwardedNodeId();
+        expireExecution(callId, execution, steps);
         var _ = CompletableFuture.completedFuture(request)
-                .thenCompose(_ -> forwardedNodeId == null
-                        ? executor.apply(request.decodeTask(), steps)
-                        : runTask(forwardedNodeId, request.decodeTask(), steps))
+                .thenCompose(_ -> executor.apply(request.decodeTask(), steps))
                 .whenComplete((result, failure) -> {
-                    execution.answer = Message.createAnswer(callId, result, failure);
-                    transport.send(senderId, Channel.BACKUP, execution.answer);
+                    execution.answer = Answer.createAnswer(result, failure);
+                    endpoint.sendResponse(caller, execution.answer);
                 });
     }
 
-    private void expireExecution(Execution execution, Steps steps) {
+    private void expireExecution(long callId, Execution execution, Steps steps) {
         long remainingNanos = execution.lastRequestNanos + TIMEOUT_NANOS - runtime.getNowNanos();
         if (remainingNanos > 0) {
-            runtime.loop().schedule(remainingNanos, () -> expireExecution(execution, steps));
+            runtime.loop().schedule(remainingNanos, () -> expireExecution(callId, execution, steps));
         } else {
-            executionsById.remove(execution.answer.callId());
+            executionsById.remove(callId);
             steps.cancelSteps();
         }
     }

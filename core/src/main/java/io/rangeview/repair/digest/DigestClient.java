@@ -5,13 +5,14 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
+import io.rangeview.transport.rpc.RpcRoute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Asks for the digests of one shard's base ranges, with one message for each source node and 512 KiB of digests. A query goes to this node's own
@@ -24,7 +25,7 @@ public final class DigestClient {
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadata;
-    private final Long2ObjectHashMap<SentRequest> sentRequestsById = new Long2ObjectHashMap<>();
+    private final RpcChannel<DigestResponse> channel;
 
     private static final class Call {
         final DigestRequest request;
@@ -40,7 +41,10 @@ public final class DigestClient {
 
     private record SentRequest(Call call, List<DigestQuery> queries, int attemptIndex) {}
 
-    public DigestClient(ShardRuntime runtime, Transport transport, Supplier<ClusterMetadata> metadata) {
+    public DigestClient(
+            ShardRuntime runtime, Transport transport, Supplier<ClusterMetadata> metadata, DigestServer localServer) {
+        this.channel = new RpcChannel<>(
+                runtime, transport, Channel.DIGEST, localServer::handleRequest, DigestResponse::readFrom);
         this.runtime = runtime;
         this.transport = transport;
         this.metadata = metadata;
@@ -54,11 +58,7 @@ public final class DigestClient {
         sendQueries(new Call(request, callback), ownQueries, 0);
     }
 
-    void handleResponse(DigestMessage.Response response) {
-        SentRequest sent = sentRequestsById.remove(response.requestId());
-        if (sent == null) {
-            return;
-        }
+    private void handleResponse(SentRequest sent, DigestResponse response) {
         Call call = sent.call();
         List<DigestQuery> unansweredQueries = new ArrayList<>();
         for (int index = 0; index < sent.queries().size(); index++) {
@@ -108,13 +108,12 @@ public final class DigestClient {
     }
 
     private void sendRequest(long sourceId, SentRequest sent) {
-        long requestId = runtime.random().nextLong();
-        sentRequestsById.put(requestId, sent);
         sent.call().unansweredRequestCount++;
-        DigestRequest request = sent.call().request.withQueries(sent.queries());
-        transport.send(sourceId, Channel.DIGEST, new DigestMessage.Request(requestId, request));
-        runtime.loop()
-                .schedule(TIMEOUT_NANOS, () -> handleResponse(new DigestMessage.Response(requestId, List.of(), false)));
+        channel.startCall(
+                RpcRoute.createDirect(sourceId),
+                sent.call().request.withQueries(sent.queries()),
+                TIMEOUT_NANOS,
+                response -> handleResponse(sent, response.orElse(DigestResponse.EMPTY)));
     }
 
     /** Returns the reachable replica that has offset {@code attemptIndex} from the preferred one, or {@code NO_NODE}. */

@@ -1,13 +1,14 @@
 package io.rangeview.repair.digest;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class DigestServer {
     private static final long[] NO_DIGESTS = {};
 
-    private final Transport transport;
     private final RangeLayout layout;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
     private final DigestProvider provider;
@@ -26,8 +26,7 @@ public final class DigestServer {
 
     /** One request, until its response is sent. */
     private final class Exchange {
-        private final long senderId;
-        private final long requestId;
+        private final Consumer<DigestResponse> responder;
         private final DigestRequest request;
         private final SegmentSelection selection;
         private final List<long[]> answers;
@@ -35,9 +34,8 @@ public final class DigestServer {
         private int unverifiedCount;
         private boolean isScrubPending;
 
-        Exchange(long senderId, long requestId, DigestRequest request) {
-            this.senderId = senderId;
-            this.requestId = requestId;
+        Exchange(Consumer<DigestResponse> responder, DigestRequest request) {
+            this.responder = responder;
             this.request = request;
             this.selection = new SegmentSelection(request.viewId(), request.viewRanges());
             this.answers = new ArrayList<>(Collections.nCopies(request.queries().size(), NO_DIGESTS));
@@ -102,18 +100,15 @@ public final class DigestServer {
         }
 
         private void sendResponse() {
-            var response = new DigestMessage.Response(requestId, answers, isScrubPending);
-            transport.runWhenBulkWritable(senderId, () -> transport.sendBulk(senderId, Channel.DIGEST, response));
+            responder.accept(new DigestResponse(answers, isScrubPending));
         }
     }
 
     public DigestServer(
             ShardRuntime runtime,
-            Transport transport,
             RangeLayout layout,
             IntFunction<@Nullable BaseReplica> replicaFinder,
             DigestProvider provider) {
-        this.transport = transport;
         this.layout = layout;
         this.replicaFinder = replicaFinder;
         this.provider = provider;
@@ -121,14 +116,14 @@ public final class DigestServer {
     }
 
     /** Ignores a malformed request. */
-    void handleRequest(long senderId, DigestMessage.Request message) {
-        DigestRequest request = message.request();
+    void handleRequest(RpcEndpoint endpoint, RpcEndpoint.Caller caller, ByteReader body) {
+        DigestRequest request = DigestRequest.readFrom(body);
         boolean isValid = !request.viewRanges().isEmpty()
                 && (long) request.viewRanges().size() * request.queries().size() <= DigestRequest.MAX_DIGEST_COUNT
                 && request.viewRanges().stream().allMatch(viewRange -> viewRange < layout.rangeCount())
                 && request.queries().stream().allMatch(query -> query.sinceIndex() >= 0 && query.index() >= 0);
         if (isValid) {
-            new Exchange(senderId, message.requestId(), request).startQueries();
+            new Exchange(response -> endpoint.sendBulkResponse(caller, response), request).startQueries();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.rangeview.admin.service;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
 import io.rangeview.node.NodeStatus;
@@ -8,11 +9,15 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
+import io.rangeview.transport.rpc.RpcEndpoint;
+import io.rangeview.transport.rpc.RpcRoute;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,31 +25,53 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks all reachable nodes for their {@link NodeStatus} over {@link Channel#STATUS}, and answers their requests. It runs
  * on the loop of shard 0, and leaves JSON to workers.
  *
  * <p>A node that only a responder reaches is asked through that one, so that a broken link does not look like a dead node.
- *
- * <p>A message starts with {@code [origin id:8][destination id:8]}. A request continues with {@code [0][request id:8][ranges to check]}, and a response
- * with {@code [1][request id:8][reachable peer ids][ranges and check results][length][JSON]}.
  */
 public final class StatusExchange {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private record Round(
             Map<Integer, Long> survivorIdsByRange,
+            long deadlineNanos,
             Set<Long> awaitedNodeIds,
             Map<Long, byte[]> responses,
             Map<Integer, SurvivorCheck.Result> checkResults,
             Consumer<Round> callback) {}
 
+    /** Answers a request, which is the list of the ranges to check. */
+    private record Response(
+            List<Long> reachableIds, List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults, byte[] json)
+            implements Encodable {
+        static Response readFrom(ByteReader reader) {
+            return new Response(
+                    reader.readList(ByteReader::readLong),
+                    reader.readList(
+                            input -> Map.entry(input.readVarInt(), input.readEnum(SurvivorCheck.Result.values()))),
+                    reader.readBytes());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeList(reachableIds, (nodeId, output) -> output.writeLong(nodeId))
+                    .writeList(
+                            checkResults,
+                            (result, output) ->
+                                    output.writeVarLong(result.getKey()).writeEnum(result.getValue()))
+                    .writeBytes(json);
+        }
+    }
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller;
-    private final Map<Long, Round> roundsByRequestId = new HashMap<>();
+    private @Nullable RpcChannel<Response> channel;
 
     public StatusExchange(
             ShardRuntime runtime,
@@ -59,7 +86,9 @@ public final class StatusExchange {
 
     /** Starts to answer requests. Thread-safe. */
     public void start() {
-        runtime.loop().execute(() -> transport.setHandler(Channel.STATUS, this::handleMessage));
+        runtime.loop()
+                .execute(() -> channel =
+                        new RpcChannel<>(runtime, transport, Channel.STATUS, this::handleRequest, Response::readFrom));
     }
 
     /** Returns the status of each node that answers in time, this one included, by node id. Thread-safe. */
@@ -84,109 +113,61 @@ public final class StatusExchange {
     }
 
     private void startRound(Map<Integer, Long> survivorIdsByRange, Consumer<Round> callback) {
-        long requestId = runtime.random().nextLong();
         List<Long> nodeIds = new ArrayList<>(transport.getReachablePeers());
         nodeIds.add(runtime.nodeId());
-        Round round = new Round(survivorIdsByRange, new HashSet<>(nodeIds), new TreeMap<>(), new TreeMap<>(), callback);
-        roundsByRequestId.put(requestId, round);
-        nodeIds.forEach(nodeId -> sendRequest(nodeId, nodeId, requestId, round));
-        runtime.loop().schedule(TIMEOUT_NANOS, () -> finishRound(requestId));
+        Round round = new Round(
+                survivorIdsByRange,
+                runtime.getNowNanos() + TIMEOUT_NANOS,
+                new HashSet<>(nodeIds),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                callback);
+        nodeIds.forEach(nodeId -> sendRequest(RpcRoute.createDirect(nodeId), round));
     }
 
-    private void sendRequest(long peerId, long destinationId, long requestId, Round round) {
+    private void sendRequest(RpcRoute route, Round round) {
         List<Integer> ranges = round.survivorIdsByRange().entrySet().stream()
-                .filter(survivor -> survivor.getValue() == destinationId)
+                .filter(survivor -> survivor.getValue() == route.nodeId())
                 .map(Map.Entry::getKey)
                 .toList();
-        sendMessage(
-                peerId,
-                runtime.nodeId(),
-                destinationId,
-                writer -> writer.writeBoolean(false)
-                        .writeLong(requestId)
-                        .writeList(ranges, (range, output) -> output.writeVarLong(range)));
+        Objects.requireNonNull(channel)
+                .startCall(
+                        route,
+                        writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)),
+                        Math.max(0, round.deadlineNanos() - runtime.getNowNanos()),
+                        response -> handleResponse(route, round, response));
     }
 
-    private void sendMessage(long peerId, long originId, long destinationId, Encodable content) {
-        transport.send(
-                peerId,
-                Channel.STATUS,
-                writer -> content.writeTo(writer.writeLong(originId).writeLong(destinationId)));
+    private void handleRequest(RpcEndpoint endpoint, RpcEndpoint.Caller caller, ByteReader reader) {
+        survivorCheckPoller
+                .apply(reader.readList(ByteReader::readVarInt))
+                .thenAcceptBoth(
+                        localStatusSupplier.get(),
+                        (checkResults, status) -> runtime.foregroundWorkers()
+                                .submit(
+                                        () -> Json.encode(status),
+                                        json -> endpoint.sendResponse(
+                                                caller,
+                                                new Response(
+                                                        transport.getReachablePeers(),
+                                                        List.copyOf(checkResults.entrySet()),
+                                                        json))));
     }
 
-    private void handleMessage(long peerId, ByteReader reader) {
-        long originId = reader.readLong();
-        long destinationId = reader.readLong();
-        if (destinationId != runtime.nodeId()) {
-            byte[] content = reader.readRaw(reader.getRemaining());
-            sendMessage(destinationId, originId, destinationId, writer -> writer.writeRaw(content));
-            return;
-        }
-        boolean isResponse = reader.readBoolean();
-        long requestId = reader.readLong();
-        if (isResponse) {
-            List<Long> reachableIds = reader.readList(ByteReader::readLong);
-            List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults = reader.readList(
-                    input -> Map.entry(input.readVarInt(), input.readEnum(SurvivorCheck.Result.values())));
-            handleResponse(
-                    originId,
-                    requestId,
-                    originId == peerId ? reachableIds : List.of(),
-                    checkResults,
-                    reader.readBytes());
-        } else {
-            survivorCheckPoller
-                    .apply(reader.readList(ByteReader::readVarInt))
-                    .thenAcceptBoth(
-                            localStatusSupplier.get(),
-                            (checkResults, status) -> sendResponse(peerId, originId, requestId, checkResults, status));
-        }
-    }
-
-    private void sendResponse(
-            long peerId,
-            long recipientId,
-            long requestId,
-            Map<Integer, SurvivorCheck.Result> checkResults,
-            NodeStatus status) {
-        runtime.foregroundWorkers().submit(() -> Json.encode(status), json -> {
-            List<Long> reachableIds = transport.getReachablePeers();
-            sendMessage(peerId, runtime.nodeId(), recipientId, writer -> {
-                writer.writeBoolean(true).writeLong(requestId);
-                writer.writeList(reachableIds, (nodeId, output) -> output.writeLong(nodeId));
-                writer.writeList(
-                        List.copyOf(checkResults.entrySet()),
-                        (result, output) -> output.writeVarLong(result.getKey()).writeEnum(result.getValue()));
-                writer.writeBytes(json);
-            });
-        });
-    }
-
-    private void handleResponse(
-            long senderId,
-            long requestId,
-            List<Long> relayableIds,
-            List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults,
-            byte[] json) {
-        Round round = roundsByRequestId.get(requestId);
-        if (round == null || !round.awaitedNodeIds().remove(senderId)) {
-            return;
-        }
-        round.responses().put(senderId, json);
-        checkResults.forEach(result -> round.checkResults().put(result.getKey(), result.getValue()));
-        for (long nodeId : relayableIds) {
-            if (!round.responses().containsKey(nodeId) && round.awaitedNodeIds().add(nodeId)) {
-                sendRequest(senderId, nodeId, requestId, round);
+    private void handleResponse(RpcRoute route, Round round, Optional<Response> outcome) {
+        round.awaitedNodeIds().remove(route.nodeId());
+        outcome.ifPresent(response -> {
+            round.responses().put(route.nodeId(), response.json());
+            response.checkResults().forEach(result -> round.checkResults().put(result.getKey(), result.getValue()));
+            for (long nodeId : response.reachableIds()) {
+                if (route.isDirect()
+                        && !round.responses().containsKey(nodeId)
+                        && round.awaitedNodeIds().add(nodeId)) {
+                    sendRequest(new RpcRoute(route.nodeId(), nodeId), round);
+                }
             }
-        }
+        });
         if (round.awaitedNodeIds().isEmpty()) {
-            finishRound(requestId);
-        }
-    }
-
-    private void finishRound(long requestId) {
-        Round round = roundsByRequestId.remove(requestId);
-        if (round != null) {
             round.callback().accept(round);
         }
     }
