@@ -65,17 +65,24 @@ public final class ChaosCluster implements AutoCloseable {
     public ChaosCluster(
             Path directory, AddressPrefix addressPrefix, ClusterSettings settings, LaunchOptions launchOptions)
             throws IOException {
+        this(directory, addressPrefix, settings, 1, launchOptions);
+    }
+
+    /** Assigns the nodes to {@code siteCount} sites in turn. */
+    public ChaosCluster(
+            Path directory, AddressPrefix addressPrefix, ClusterSettings settings, int siteCount, LaunchOptions launchOptions)
+            throws IOException {
         this.directory = directory;
         this.addressPrefix = addressPrefix;
         this.launchOptions = launchOptions;
-        cluster = LocalCluster.createCluster(directory, addressPrefix, settings, launchOptions);
+        cluster = LocalCluster.createCluster(directory, addressPrefix, settings, siteCount, launchOptions);
         nodes = new CopyOnWriteArrayList<>(cluster.listNodes());
         stoppedNodes.addAll(nodes);
         controller = new NodeController(cluster, discardedOutput);
         Runtime.getRuntime().addShutdownHook(new Thread(this::handleShutdown, "chaos-cleanup"));
     }
 
-    static String formatNodes(List<LocalNode> nodes) {
+    public static String formatNodes(List<LocalNode> nodes) {
         return nodes.stream().map(node -> "node" + node.number()).sorted().collect(Collectors.joining(", "));
     }
 
@@ -122,7 +129,7 @@ public final class ChaosCluster implements AutoCloseable {
     }
 
     /** Returns the nodes that should be running. */
-    List<LocalNode> listStartedNodes() {
+    public List<LocalNode> listStartedNodes() {
         return nodes.stream().filter(node -> !stoppedNodes.contains(node)).toList();
     }
 
@@ -131,7 +138,7 @@ public final class ChaosCluster implements AutoCloseable {
     }
 
     /** Returns the nodes in the rack of {@code node}, including it. */
-    List<LocalNode> listRackNodes(LocalNode node) {
+    public List<LocalNode> listRackNodes(LocalNode node) {
         return nodes.stream()
                 .filter(other -> other.number() % 3 == node.number() % 3)
                 .toList();
@@ -154,9 +161,14 @@ public final class ChaosCluster implements AutoCloseable {
 
     /** Sends SIGTERM. */
     public void stopNode(LocalNode node) throws IOException, InterruptedException {
+        stopNodes(List.of(node));
+    }
+
+    /** Sends SIGTERM to all of {@code victims} at once. */
+    public void stopNodes(List<LocalNode> victims) throws IOException, InterruptedException {
         checkNoNodeExited();
-        stoppedNodes.add(node);
-        controller.stopNodes(List.of(node));
+        stoppedNodes.addAll(victims);
+        controller.stopNodes(victims);
     }
 
     /** Accepts that {@code node} has exited by itself. */

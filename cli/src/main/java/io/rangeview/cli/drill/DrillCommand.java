@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
         name = "drill",
         description = "Measure what clients see of one event, on a new local cluster under checked load.",
         subcommands = {
+            EventsDrillCommand.class,
             FailoverDrillCommand.class,
             ResizeDrillCommand.class,
             HotPartitionDrillCommand.class,

@@ -1,5 +1,6 @@
 package io.rangeview.cli.drill;
 
+import java.util.List;
 import io.rangeview.bench.checker.RestoreChecker;
 import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
@@ -79,6 +80,15 @@ public final class DrillTraffic implements AutoCloseable {
     /** Returns what has ended since the previous call. */
     Interval takeInterval() {
         return new Interval(window.takeStatistics(), probe.takeSamples());
+    }
+
+    StatisticsWindow openStatisticsWindow() {
+        return workload.openStatisticsWindow();
+    }
+
+    /** Returns the most frequent error messages since the previous call. */
+    List<String> takeErrorMessages() {
+        return workload.takeErrorMessages();
     }
 
     /** Stops the traffic, and compares the table and its views with the record. */

@@ -44,6 +44,9 @@ abstract class LocalDrillCommand extends BaseCommand {
     @Option(names = "--shards", paramLabel = "N", description = "Event loops per node (default: ${DEFAULT-VALUE}).")
     int shardCount = 1;
 
+    @Option(names = "--sites", paramLabel = "N", description = "Sites, which the nodes are in by turns (default: 1).")
+    int siteCount = 1;
+
     @Option(
             names = "--cpus",
             paramLabel = "LIST",
@@ -64,6 +67,7 @@ abstract class LocalDrillCommand extends BaseCommand {
 
     final int runDrill(int initialNodeCount, int maxNodeCount, Drill drill) throws IOException, InterruptedException {
         checkOptionRange("--nodes", maxNodeCount, MIN_NODE_COUNT, AddressPrefix.MAX_NODE_NUMBER);
+        checkOptionRange("--sites", siteCount, 1, initialNodeCount);
         int ranges = Objects.requireNonNullElse(rangeCount, LocalCluster.computeDefaultRangeCount(maxNodeCount));
         ClusterSettings settings =
                 parseOptions(() -> new ClusterSettings("drill", ranges, shardCount, initialNodeCount));
@@ -72,7 +76,7 @@ abstract class LocalDrillCommand extends BaseCommand {
         var report = new DrillReport(getOutput(), getErrorOutput());
         getErrorOutput().println("Nodes are on " + prefix + ".*, and files in " + runDirectory);
         try (var cluster =
-                new ChaosCluster(runDirectory, prefix, settings, new LaunchOptions(nodeSettings, jvmOptions, cpus))) {
+                new ChaosCluster(runDirectory, prefix, settings, siteCount, new LaunchOptions(nodeSettings, jvmOptions, cpus))) {
             cluster.reserveCpuShares(maxNodeCount);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilSettled();
