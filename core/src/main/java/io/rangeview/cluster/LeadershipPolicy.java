@@ -10,8 +10,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the leadership of one range from this node to the first replica that is ready: reachable, caught up, not replaying its
- * log and not slow (I18). The preferred leader comes first, then the replicas in the preferred site. The order of the others varies with the range,
+ * Moves the leadership of one range from this node to the first replica that is ready: reachable, caught up, accepting
+ * the range and not slow (I18). The preferred leader comes first, then the replicas in the preferred site. The order of the others varies with the range,
  * so a dead or slow node's ranges spread over all its peers. Only the shard's event loop calls it.
  *
  * <p>Writes wait during a transfer, so its target must have been ready for a while, unless this node is slow.
@@ -32,7 +32,7 @@ final class LeadershipPolicy {
     private final ShardRuntime runtime;
     private final Transport transport;
     private final LongPredicate isSlow;
-    private final LongPredicate mayBeReplaying;
+    private final LongPredicate acceptsLeadership;
     private final LongPredicate isInPreferredSite;
     private long targetId = ShardRuntime.NO_NODE;
     private long targetReadyNanos;
@@ -46,13 +46,13 @@ final class LeadershipPolicy {
             ShardRuntime runtime,
             Transport transport,
             LongPredicate isSlow,
-            LongPredicate mayBeReplaying,
+            LongPredicate acceptsLeadership,
             LongPredicate isInPreferredSite) {
         this.range = range;
         this.runtime = runtime;
         this.transport = transport;
         this.isSlow = isSlow;
-        this.mayBeReplaying = mayBeReplaying;
+        this.acceptsLeadership = acceptsLeadership;
         this.isInPreferredSite = isInPreferredSite;
         this.lastTransferNanos = runtime.getNowNanos() - TRANSFER_INTERVAL_NANOS;
         this.moveTargetReachableNanos = runtime.getNowNanos();
@@ -140,9 +140,8 @@ final class LeadershipPolicy {
 
     private boolean isReady(long nodeId, RaftGroup group) {
         return !isSlow.test(nodeId)
-                && !mayBeReplaying.test(nodeId)
                 && (nodeId == runtime.nodeId()
                         ? !isMoveBlocked()
-                        : transport.isReachable(nodeId) && group.isCaughtUp(nodeId));
+                        : transport.isReachable(nodeId) && acceptsLeadership.test(nodeId) && group.isCaughtUp(nodeId));
     }
 }

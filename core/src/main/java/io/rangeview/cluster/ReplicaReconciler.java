@@ -34,6 +34,12 @@ public final class ReplicaReconciler {
     /** A settled range changes only through an election, and a new leader waits longer than this before a transfer anyway. */
     private static final int TICKS_PER_FULL_PASS = 5;
 
+    /** Decides whether a peer takes the leadership of a range now. */
+    @FunctionalInterface
+    public interface LeadershipAcceptance {
+        boolean acceptsLeadership(long peerId, int range);
+    }
+
     private static final class HeldRange {
         RangePlacement placement;
         long reportedVersion;
@@ -50,26 +56,26 @@ public final class ReplicaReconciler {
     private final MetadataService metadataService;
     private final IntFunction<@Nullable LocalReplica> localReplicas;
     private final LongPredicate isSlow;
-    private final LongPredicate mayBeReplaying;
+    private final LeadershipAcceptance acceptance;
     private final Map<Integer, HeldRange> heldRanges = new TreeMap<>();
     private List<Integer> unsettledRanges = List.of();
     private int ticksUntilFullPass;
     private int remainingTransferCount;
 
-    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; the predicates test a node id. */
+    /** Creates a reconciler. {@code localReplicas} returns the open replica of a range, or null; {@code isSlow} tests a node id. */
     public ReplicaReconciler(
             ShardRuntime runtime,
             Transport transport,
             MetadataService metadataService,
             IntFunction<@Nullable LocalReplica> localReplicas,
             LongPredicate isSlow,
-            LongPredicate mayBeReplaying) {
+            LeadershipAcceptance acceptance) {
         this.runtime = runtime;
         this.transport = transport;
         this.metadataService = metadataService;
         this.localReplicas = localReplicas;
         this.isSlow = isSlow;
-        this.mayBeReplaying = mayBeReplaying;
+        this.acceptance = acceptance;
     }
 
     /** Starts reconciling. Any thread may call it. */
@@ -102,17 +108,22 @@ public final class ReplicaReconciler {
             if (!placement.hasMember(runtime.nodeId())) {
                 heldRanges.remove(range);
             } else if (held == null) {
-                heldRanges.put(
-                        range,
-                        new HeldRange(
-                                placement,
-                                new LeadershipPolicy(
-                                        range, runtime, transport, isSlow, mayBeReplaying, this::isInPreferredSite)));
+                heldRanges.put(range, new HeldRange(placement, createLeadershipPolicy(range)));
             } else if (!held.placement.equals(placement)) {
                 held.placement = placement;
                 reconcileRange(range, held);
             }
         }
+    }
+
+    private LeadershipPolicy createLeadershipPolicy(int range) {
+        return new LeadershipPolicy(
+                range,
+                runtime,
+                transport,
+                isSlow,
+                peerId -> acceptance.acceptsLeadership(peerId, range),
+                this::isInPreferredSite);
     }
 
     private boolean isInPreferredSite(long nodeId) {

@@ -201,6 +201,10 @@ final class Call {
         lastCause = cause;
     }
 
+    boolean hasRefusal() {
+        return lastCause != null;
+    }
+
     /** Records a replica's refusal of any attempt. Unless it is a timeout, that attempt has changed nothing and never will. */
     void closeAttempt(int attempt, RequestException cause) {
         if (cause.getKind() != RequestException.Kind.TIMEOUT && attempt < Long.SIZE - 1) {

@@ -14,6 +14,7 @@ import io.rangeview.coordinator.read.BucketMerger;
 import io.rangeview.coordinator.read.BucketReader;
 import io.rangeview.coordinator.read.ReferenceMemory;
 import io.rangeview.coordinator.read.ReferenceResolver;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.metrics.Counters;
@@ -154,7 +155,21 @@ public final class ClusterDatabase implements Database {
         return reachableNodeIds.contains(peerId)
                 && coordinators.stream()
                         .noneMatch(coordinator ->
-                                coordinator.getEnvironment().loads().isReplaying(peerId));
+                                coordinator.getEnvironment().loads().getPhase(peerId) == NodePhase.REPLAYING);
+    }
+
+    @Override
+    public NodePhase getPhase(long memberId) {
+        return coordinators.stream()
+                .map(coordinator -> coordinator.getEnvironment().loads().getPhase(memberId))
+                .filter(phase -> phase != NodePhase.SERVING)
+                .findFirst()
+                .orElse(NodePhase.SERVING);
+    }
+
+    @Override
+    public boolean defersConnections() {
+        return coordinators.getFirst().getEnvironment().defersConnections().getAsBoolean();
     }
 
     @Override

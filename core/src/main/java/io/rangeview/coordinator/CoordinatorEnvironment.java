@@ -1,6 +1,7 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.memory.MemoryAccount;
@@ -19,12 +20,15 @@ import java.util.function.Supplier;
  *
  * @param metadata returns the metadata that the shard's components have been told of
  * @param doViewsExceedCache whether this node's view replicas are larger than their cache
+ * @param defersConnections whether new client connections should wait; thread-safe
  */
 public record CoordinatorEnvironment(
         ShardRuntime runtime,
         Transport transport,
         Supplier<ClusterMetadata> metadata,
         LoadDirectory loads,
+        Connectivity connectivity,
+        BooleanSupplier defersConnections,
         LongPredicate isSlowNode,
         BooleanSupplier doViewsExceedCache,
         MaintenanceBudget maintenanceBudget,

@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
@@ -55,6 +56,16 @@ public interface Database {
 
     /** Returns whether this node currently hears from {@code nodeId}, and that node has replayed its log. */
     boolean isReachable(long nodeId);
+
+    /** Returns the phase of the first shard of {@code nodeId} that is not {@code SERVING}, as far as this node knows. */
+    default NodePhase getPhase(long nodeId) {
+        return NodePhase.SERVING;
+    }
+
+    /** Returns whether new connections should wait, because this node has just been paused and others serve. */
+    default boolean defersConnections() {
+        return false;
+    }
 
     /**
      * Returns whether any write, and unless {@code isKnownWrite} any read too, would now fail as {@code OVERLOADED}, and

@@ -1,8 +1,10 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.ReplacedValues;
+import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.RetryBudget;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.metrics.Counters;
@@ -15,6 +17,7 @@ import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,6 +33,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <pre>
  * event                                 next attempt
  * success, final failure, deadline      none: the call ends
+ * this node reaches no majority         none, so that the driver tries another node
  * a new leader announces itself         at once
  * the attempt's node is unreachable     at once
  * the replica cannot serve              at once in the first round, then with exponential backoff
@@ -216,6 +220,14 @@ public final class ShardCoordinator {
     }
 
     private void startAttempt(Call call) {
+        if (environment.connectivity().isIsolated() && !canSucceedInIsolation(call)) {
+            if (call.getOperation().findViewRead() == null || !call.hasRefusal()) {
+                call.recordRefusal(new RequestException(
+                        RequestException.Kind.UNAVAILABLE, "this node reaches no majority of the nodes; use another"));
+            }
+            calls.abandonCall(call);
+            return;
+        }
         long snapshotNodeId = call.getOperation().getSnapshotNodeId();
         // If that node is unreachable, another replica answers that the snapshot is lost.
         if (snapshotNodeId != ShardRuntime.NO_NODE
@@ -238,6 +250,26 @@ public final class ShardCoordinator {
             }
         }
         startAttempt(call, leaderId != ShardRuntime.NO_NODE ? leaderId : selector.findNextReplica(call));
+    }
+
+    /**
+     * Returns whether a node without a majority should continue {@code call}. A view replica can answer by itself. A write of unknown
+     * outcome cannot be refused.
+     */
+    private boolean canSucceedInIsolation(Call call) {
+        List<RangePlacement> ranges = environment.metadata().get().ranges();
+        if (call.isOutcomeUnknown() || ranges.isEmpty()) {
+            return true;
+        }
+        RangePlacement placement = ranges.get(call.getRange());
+        Connectivity connectivity = environment.connectivity();
+        if (call.getOperation().findViewRead() == null) {
+            return RangePlacement.isMajority(placement.getVoters(), connectivity::hasWorkingLink);
+        }
+        long replicaCount = placement.getViewReplicas().stream()
+                .filter(connectivity::hasWorkingLink)
+                .count();
+        return replicaCount > 0 && call.countRepeatedAttempts() < replicaCount;
     }
 
     private void startAttempt(Call call, long targetId) {

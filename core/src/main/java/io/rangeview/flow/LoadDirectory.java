@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one shard knows of the view lag of the same shard on all nodes, and so of each view range. A shard sends {@link
- * LoadReport}s only while it lags or replays its log, so silence means no lag.
+ * LoadReport}s only while it lags or is not in full service, so silence means neither.
  *
  * <p>The lag of a view range is that of its second freshest replica: one slow replica merely leaves reads to the other two.
- * A replica that is down, replaying or beyond {@link ServiceLimits#MAX_VIEW_LAG_NANOS} has a fault that no refusal cures, and
+ * A replica that is down, out of service or beyond {@link ServiceLimits#MAX_VIEW_LAG_NANOS} has a fault that no refusal cures, and
  * does not count while another one does.
  */
 public final class LoadDirectory {
@@ -41,7 +41,7 @@ public final class LoadDirectory {
     private final Transport transport;
     private final Map<Long, ReceivedReport> reportsByNodeId = new ConcurrentHashMap<>();
 
-    /** The time of each peer's latest connection or report of a replay, until {@link #REPLAY_GRACE_NANOS} have passed. */
+    /** The time of each peer's latest connection or report of being out of service, until {@link #REPLAY_GRACE_NANOS} have passed. */
     private final Long2LongHashMap replayNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
     /** By descending lag. */
     private List<LaggingRange> laggingRanges = List.of();
@@ -61,6 +61,8 @@ public final class LoadDirectory {
         transport.addPeerListener((peerId, isReachable) -> {
             if (isReachable) {
                 replayNanosByPeerId.put(peerId, runtime.getNowNanos());
+            } else if (getPhase(peerId) == NodePhase.STOPPING) {
+                reportsByNodeId.remove(peerId);
             }
         });
     }
@@ -69,7 +71,8 @@ public final class LoadDirectory {
     public void publishReport(LoadReport load, List<RangePlacement> ranges) {
         long nowNanos = runtime.getNowNanos();
         boolean endsEarlierReport = reportsByNodeId.containsKey(runtime.nodeId());
-        if ((isBehind(load) || endsEarlierReport) && nowNanos - nextReportNanos >= 0) {
+        if (load.phase() != getPhase(runtime.nodeId())
+                || ((needsReport(load) || endsEarlierReport) && nowNanos - nextReportNanos >= 0)) {
             List<Long> peerIds = transport.getReachablePeers();
             peerIds.forEach(peerId -> transport.sendDeferrable(peerId, Channel.LOAD, load));
             addReport(runtime.nodeId(), load);
@@ -78,30 +81,46 @@ public final class LoadDirectory {
         }
         reportsByNodeId
                 .values()
-                .removeIf(report -> nowNanos - report.receivedNanos() >= reportIntervalNanos + REPORT_GRACE_NANOS);
+                .removeIf(report -> nowNanos - report.receivedNanos() >= getLifetimeNanos(report.load()));
         replayNanosByPeerId
                 .values()
                 .removeIf(replayNanos -> nowNanos - replayNanos >= reportIntervalNanos + REPLAY_GRACE_NANOS);
         laggingRanges = reportsByNodeId.isEmpty() ? List.of() : findLaggingRanges(ranges);
     }
 
-    /** Returns whether this shard of {@code nodeId} replays its log. Any thread may call this. */
-    public boolean isReplaying(long nodeId) {
+    /** Returns the phase of this shard of {@code nodeId}; {@code SERVING} if it is unreachable. Any thread may call this. */
+    public NodePhase getPhase(long nodeId) {
         ReceivedReport report = findReport(nodeId);
-        return report != null && report.load().isReplaying();
+        return report == null ? NodePhase.SERVING : report.load().phase();
+    }
+
+    /** Returns whether this shard of {@code nodeId} declines no work. */
+    public boolean isInFullService(long nodeId) {
+        ReceivedReport report = findReport(nodeId);
+        return report == null || isInFullService(report.load());
+    }
+
+    /** Returns whether the leadership of {@code range} may be transferred to {@code peerId}. */
+    public boolean acceptsLeadership(long peerId, int range) {
+        ReceivedReport report = findReport(peerId);
+        // Fibonacci hashing spreads any regular sequence of ranges evenly.
+        long rangePercentile = (Integer.toUnsignedLong(range * 0x9E3779B9) * 100) >>> Integer.SIZE;
+        return !mayPeerBeReplaying(peerId)
+                && (report == null || rangePercentile < report.load().leadershipPercent());
     }
 
     /**
-     * Returns whether this shard of {@code peerId} has recently reported a replay, or has connected so recently that its first report
+     * Returns whether this shard of {@code peerId} has recently been out of service, or has connected so recently that its first report
      * may not have arrived. It is false for this node.
      */
     public boolean mayPeerBeReplaying(long peerId) {
         return replayNanosByPeerId.containsKey(peerId);
     }
 
-    /** Returns whether this shard of {@code nodeId} replays its log, or lags by more than a queue should delay it. */
+    /** Returns whether this shard of {@code nodeId} is out of service, or lags by more than a queue should delay it. */
     public boolean isBehind(long nodeId) {
-        return findReport(nodeId) != null;
+        ReceivedReport report = findReport(nodeId);
+        return report != null && isBehind(report.load());
     }
 
     /** Returns the highest lag of a view range, or 0 if none lags. */
@@ -132,18 +151,30 @@ public final class LoadDirectory {
     }
 
     private static boolean isBehind(LoadReport load) {
-        return load.isReplaying() || load.viewLagNanos() >= MAX_QUEUE_DELAY_NANOS;
+        return load.phase().isOutOfService() || load.viewLagNanos() >= MAX_QUEUE_DELAY_NANOS;
+    }
+
+    private static boolean isInFullService(LoadReport load) {
+        return load.phase() == NodePhase.SERVING && load.leadershipPercent() == 100;
+    }
+
+    private static boolean needsReport(LoadReport load) {
+        return isBehind(load) || !isInFullService(load);
+    }
+
+    private long getLifetimeNanos(LoadReport load) {
+        return reportIntervalNanos + (load.phase() == NodePhase.WARMING_UP ? REPLAY_GRACE_NANOS : REPORT_GRACE_NANOS);
     }
 
     private void handleReport(long peerId, LoadReport load) {
-        if (load.isReplaying()) {
+        if (load.phase().isOutOfService()) {
             replayNanosByPeerId.put(peerId, runtime.getNowNanos());
         }
         addReport(peerId, load);
     }
 
     private void addReport(long nodeId, LoadReport load) {
-        if (isBehind(load)) {
+        if (needsReport(load)) {
             reportsByNodeId.put(nodeId, new ReceivedReport(load, runtime.getNowNanos()));
         } else {
             reportsByNodeId.remove(nodeId);
@@ -172,7 +203,7 @@ public final class LoadDirectory {
         for (long nodeId : replicaIds) {
             ReceivedReport report = findReport(nodeId);
             if (transport.isReachable(nodeId)
-                    && (report == null || !report.load().isReplaying())) {
+                    && (report == null || !report.load().phase().isOutOfService())) {
                 long lagNanos = report == null ? 0 : report.load().viewLagNanos();
                 secondLowestNanos = Math.min(secondLowestNanos, Math.max(lowestNanos, lagNanos));
                 lowestNanos = Math.min(lowestNanos, lagNanos);

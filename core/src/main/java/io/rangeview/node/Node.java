@@ -118,10 +118,17 @@ public final class Node {
                 shards.stream().map(shard -> shard.getReplayCompletion()).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Completes once the node should accept clients: after the replay and, in a loaded cluster, the first half of its warm-up. */
+    public CompletableFuture<Void> awaitClientReadiness() {
+        return CompletableFuture.allOf(shards.stream()
+                .map(shard -> shard.getLifecycle().getClientReadiness())
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Announces a clean shutdown, and moves the leadership of all ranges to other nodes. It completes within about a second. */
     public CompletableFuture<Void> handOverLeadership() {
         return this.<Boolean>callShards((shard, future) -> {
-                    shard.getRaftHost().announceStop();
+                    shard.announceStop();
                     awaitHandover(shard, future, MAX_HANDOVER_POLLS);
                 })
                 .thenApply(_ -> null);

@@ -11,12 +11,14 @@ import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Everything that a {@link Node} takes from outside: real threads, sockets and disks, or simulated ones.
  *
  * @param transports one for each of {@code shards}
  * @param disk has both stores
+ * @param isCompilerBusy whether the JIT compiler still has much to do; thread-safe
  */
 public record NodeEnvironment(
         MetadataOptions metadataOptions,
@@ -29,4 +31,5 @@ public record NodeEnvironment(
         DiskReservations disk,
         DurableFile metadataFile,
         BackupStorage backupStorage,
+        BooleanSupplier isCompilerBusy,
         NodeOptions options) {}

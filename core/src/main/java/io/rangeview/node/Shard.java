@@ -9,6 +9,7 @@ import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;
 import io.rangeview.coordinator.admission.ReplayMonitor;
 import io.rangeview.coordinator.admission.ViewLagMeter;
+import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.DiskAdmission;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
@@ -94,6 +95,8 @@ final class Shard {
     private final ViewHost views;
     private final ShardCoordinator coordinator;
     private final ReplayMonitor replayMonitor;
+    private final Connectivity connectivity;
+    private final ShardLifecycle lifecycle;
     private final OmittedRowFinder omittedRowFinder;
     private final BaseScrubber scrubber;
     private final DigestClient digestClient;
@@ -134,6 +137,7 @@ final class Shard {
         this.loads = new LoadDirectory(runtime, transport);
         this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
+        this.connectivity = new Connectivity(runtime, transport, this::getMetadata);
         this.disk = environment.disk();
         this.diskAdmission = new DiskAdmission(runtime, transport, disk, this::getMetadata);
         raftHost.setAppendPolicy(diskAdmission::mayAppend);
@@ -189,9 +193,13 @@ final class Shard {
                 readThrottle,
                 environment.viewStore(),
                 gate,
-                shared.viewControl());
-        this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
+                shared.viewControl(),
+                connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
+        this.lifecycle =
+                new ShardLifecycle(runtime, replayMonitor, connectivity, loads, replicas, environment.isCompilerBusy());
+        this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
+
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {
             publishLoad();
             diskAdmission.handleTick();
@@ -227,7 +235,7 @@ final class Shard {
                         metadataService,
                         this::findLocalReplica,
                         this::shouldAvoid,
-                        loads::mayPeerBeReplaying)
+                        loads::acceptsLeadership)
                 .start();
     }
 
@@ -310,6 +318,17 @@ final class Shard {
         return digestClient;
     }
 
+    /** Tells the peers to take this shard's work, and to expect a restart. */
+    void announceStop() {
+        lifecycle.startStopping();
+        publishLoad();
+        raftHost.announceStop();
+    }
+
+    ShardLifecycle getLifecycle() {
+        return lifecycle;
+    }
+
     PeerCopyShard getRestoreShard() {
         return restoreShard;
     }
@@ -356,6 +375,8 @@ final class Shard {
                 transport,
                 this::getMetadata,
                 loads,
+                connectivity,
+                lifecycle::defersConnections,
                 this::shouldAvoid,
                 viewStore::exceedsScanCache,
                 maintenanceBudget,
@@ -399,7 +420,7 @@ final class Shard {
         // A write waits to be applied, and then to be stored in its views. The gate shows later what both queues miss.
         long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
         long gateLagNanos = lagMeter.measureLagNanos(metadata.schema().getViews(), health.getQueueNanos());
-        LoadReport load = new LoadReport(Math.max(queueLagNanos, gateLagNanos), replayMonitor.pollReplay());
+        LoadReport load = lifecycle.handleTick(Math.max(queueLagNanos, gateLagNanos));
         loads.publishReport(load, metadata.ranges());
         maintenanceBudget.recordWriteLag(Math.max(queueLagNanos, loads.getMaxViewLagNanos()));
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());

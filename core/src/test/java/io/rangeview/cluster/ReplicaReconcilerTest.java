@@ -39,7 +39,12 @@ class ReplicaReconcilerTest {
                 new SimulatedProcess(network, SimulatedNetwork.getAddress(1), new SimulatedDisk(simulator, 2), 1);
         self.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
         new ReplicaReconciler(
-                        self.getShard(0), self.getTransport(0), service, _ -> group, slowNodeIds::contains, _ -> false)
+                        self.getShard(0),
+                        self.getTransport(0),
+                        service,
+                        _ -> group,
+                        slowNodeIds::contains,
+                        (_, _) -> true)
                 .start();
     }
 

@@ -56,7 +56,7 @@ final class SimulatedMember {
                 service.maintainPeerAddresses(shard.loop(), transport);
             }
             service.addListener(shard.loop(), metadata -> updateReplicas(shard, metadata));
-            new ReplicaReconciler(shard, transport, service, replicas::get, _ -> false, _ -> false).start();
+            new ReplicaReconciler(shard, transport, service, replicas::get, _ -> false, (_, _) -> true).start();
         }
         process.getShard(0)
                 .loop()

@@ -17,8 +17,10 @@ import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.protocol.codec.FrameSplitter;
 import io.rangeview.protocol.codec.SegmentReader;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -43,6 +45,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ResponseWriter responses;
     private final ClientSession session;
     private final FrameSplitter splitter;
+    private final StopNotices stopNotices = new StopNotices();
     private final List<Future<?>> timers = new ArrayList<>();
     private long previousIncompleteFrameNumber;
     private long previousUnsentSliceNumber;
@@ -74,6 +77,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 if (session.isRegisteredFor(event.type)) {
                     responses.writeMessage(FrameHeader.EVENT_STREAM_ID, event);
                 }
+            }
+        });
+    }
+
+    /** Sends {@link StopNotices}, if this is the control connection of a Java driver. Thread-safe. */
+    void handleStoppingNodes(Set<InetSocketAddress> addresses) {
+        channel.eventLoop().execute(() -> {
+            if (session.isJavaDriver() && session.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+                stopNotices
+                        .computeEvents(addresses, server.database().getMetadata())
+                        .forEach(event -> responses.writeMessage(FrameHeader.EVENT_STREAM_ID, event));
+            }
+        });
+    }
+
+    /** As {@link #closeWhenIdle}, unless the client closes this connection itself after another node's {@link StopNotices}. Thread-safe. */
+    void closeUnlessClientLeaves() {
+        channel.eventLoop().execute(() -> {
+            if (!session.isJavaDriver() || session.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+                closeWhenIdle();
             }
         });
     }

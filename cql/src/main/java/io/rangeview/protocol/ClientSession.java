@@ -78,6 +78,7 @@ final class ClientSession {
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
+    private boolean isJavaDriver;
     private ClientState client;
 
     ClientSession(
@@ -118,6 +119,10 @@ final class ClientSession {
 
     boolean isReady() {
         return state == State.READY;
+    }
+
+    boolean isJavaDriver() {
+        return isJavaDriver;
     }
 
     boolean isRegisteredFor(String eventType) {
@@ -284,6 +289,7 @@ final class ClientSession {
         }
         Driver driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
         requests.setDriver(driver, clientId != null);
+        isJavaDriver = driver == Driver.JAVA;
         client = client.withDriverTraits(driver.getTraits());
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;

@@ -30,6 +30,8 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
     private static final int EVICTION_THRESHOLD_DIVISOR = 16;
 
+    private static final long DEFERRAL_POLL_INTERVAL_MILLIS = 100;
+
     private final ServerContext server;
     private final List<EventLoop> loops;
     private final ChannelGroup clientChannels;
@@ -48,6 +50,29 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Channel channel = (Channel) message;
+        if (server.database().defersConnections()) {
+            deferChannel(context, channel);
+        } else {
+            acceptChannel(channel);
+        }
+    }
+
+    /** Further connections wait in the kernel's backlog. */
+    private void deferChannel(ChannelHandlerContext context, Channel channel) {
+        if (!context.channel().isOpen()) {
+            channel.unsafe().closeForcibly();
+        } else if (server.database().defersConnections()) {
+            context.channel().config().setAutoRead(false);
+            var _ = context.executor()
+                    .schedule(
+                            () -> deferChannel(context, channel), DEFERRAL_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            acceptChannel(channel);
+            context.channel().config().setAutoRead(true);
+        }
+    }
+
+    private void acceptChannel(Channel channel) {
         int maxConnections = server.options().limits().maxConnections();
         if (admittedChannels.size() >= maxConnections) {
             int threshold = Math.clamp(

@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.response.Event;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +24,14 @@ final class ConnectionRegistry {
         for (ClientConnection connection : connections) {
             connection.handleClusterChange(events);
         }
+    }
+
+    void publishStoppingNodes(Set<InetSocketAddress> addresses) {
+        connections.forEach(connection -> connection.handleStoppingNodes(addresses));
+    }
+
+    void closeConnectionsUnlessClientsLeave() {
+        connections.forEach(ClientConnection::closeUnlessClientLeaves);
     }
 
     void closeConnectionsWhenIdle() {

@@ -11,13 +11,16 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.system.AdvertisedNode;
 import io.rangeview.query.system.SystemTables;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +42,10 @@ public final class CqlServer implements AutoCloseable {
     public static final String SHELL_APPLICATION_NAME = "rangeview-shell";
 
     private static final long STATUS_POLL_INTERVAL_MILLIS = 500;
+
+    /** The Java driver acts on events once none has arrived for a second. */
+    private static final long LEAVE_TIMEOUT_MILLIS = 5000;
+
     private static final long IDLE_TIMEOUT_MILLIS = 1000;
     private static final long DRAIN_TIMEOUT_MILLIS = 2000;
     private static final long DRAIN_POLL_INTERVAL_MILLIS = 10;
@@ -54,6 +61,9 @@ public final class CqlServer implements AutoCloseable {
 
     /** Confined to the first loop. */
     private List<Role> publishedRoles = List.of();
+
+    /** Confined to the first loop. */
+    private boolean hasPublishedStoppingNodes;
 
     /** @param channelFactory creates a server channel of the transport that {@code shardLoops} use */
     public CqlServer(
@@ -132,7 +142,8 @@ public final class CqlServer implements AutoCloseable {
     }
 
     /**
-     * Serves each connection until it is idle, and closes it. A refusal would make the Java driver retry a write with a new
+     * Waits for Java drivers to close their connections ({@link StopNotices}).
+     * Serves each other connection until it is idle, and closes it. A refusal would make the Java driver retry a write with a new
      * timestamp, and so after its successors. Only connections that stay busy for a second refuse new requests, and get two
      * more seconds for those in flight. It blocks, so do not call it on a shard loop.
      */
@@ -141,6 +152,8 @@ public final class CqlServer implements AutoCloseable {
         if (statusTimer != null) {
             statusTimer.cancel(false);
         }
+        startLeaving();
+        waitUntil(() -> context.connections().isEmpty() || !isStopAnnounced(), LEAVE_TIMEOUT_MILLIS);
         startDraining();
         waitUntil(context.connections()::isEmpty, IDLE_TIMEOUT_MILLIS);
         context.connections().startShutdown();
@@ -149,11 +162,38 @@ public final class CqlServer implements AutoCloseable {
         context.authenticator().close();
     }
 
+    synchronized void startLeaving() {
+        closePort();
+        context.connections().closeConnectionsUnlessClientsLeave();
+    }
+
     synchronized void startDraining() {
+        closePort();
+        context.connections().closeConnectionsWhenIdle();
+    }
+
+    private void closePort() {
         if (serverChannel != null) {
             serverChannel.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
         }
-        context.connections().closeConnectionsWhenIdle();
+    }
+
+    /** Returns whether some peer tells drivers that this node is stopping or has been removed. */
+    private boolean isStopAnnounced() {
+        Database database = context.database();
+        ClusterMetadata metadata = database.getMetadata();
+        long nodeId = database.getLocalNodeId();
+        Set<InetSocketAddress> addresses = StopNotices.selectAddresses(metadata, this::isStopping);
+        return metadata.findRemovedNode(nodeId) != null
+                || (AdvertisedNode.listNodes(metadata).stream()
+                                .anyMatch(node -> node.hasMember(nodeId) && addresses.contains(node.cqlAddress()))
+                        && metadata.members().stream()
+                                .anyMatch(
+                                        member -> database.isReachable(member.getId()) && !isStopping(member.getId())));
+    }
+
+    private boolean isStopping(long nodeId) {
+        return context.database().getPhase(nodeId) == NodePhase.STOPPING;
     }
 
     private static void waitUntil(BooleanSupplier condition, long timeoutMillis) {
@@ -168,6 +208,13 @@ public final class CqlServer implements AutoCloseable {
     private void handleTick(NodeStatusMonitor monitor) {
         context.settledSchema().recordSchema(context.database().getMetadata().schema(), System.nanoTime());
         publishEvents(monitor.pollEvents());
+        ClusterMetadata metadata = context.database().getMetadata();
+        boolean hasStoppingNodes = metadata.members().stream().anyMatch(member -> isStopping(member.getId()));
+        if ((hasStoppingNodes || hasPublishedStoppingNodes)
+                && !isStopping(context.database().getLocalNodeId())) {
+            hasPublishedStoppingNodes = hasStoppingNodes;
+            context.connections().publishStoppingNodes(StopNotices.selectAddresses(metadata, this::isStopping));
+        }
     }
 
     private void publishMetadata(ClusterMetadata metadata) {

@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.coordinator.Database;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
@@ -43,6 +44,7 @@ final class FakeDatabase {
     volatile LongSupplier clusterClock = new SystemClock()::getWallClockMicros;
     volatile boolean isIsolated;
     final AtomicInteger timeConfirmationCount = new AtomicInteger();
+    final Set<Long> stoppingNodeIds = ConcurrentHashMap.newKeySet();
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -89,6 +91,11 @@ final class FakeDatabase {
 
         NodeView(long nodeId) {
             this.nodeId = nodeId;
+        }
+
+        @Override
+        public NodePhase getPhase(long memberId) {
+            return stoppingNodeIds.contains(memberId) ? NodePhase.STOPPING : NodePhase.SERVING;
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.Node;
@@ -95,6 +96,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public boolean isReachable(long nodeId) {
         return node.getDatabase().isReachable(nodeId);
+    }
+
+    @Override
+    public boolean isWarmingUp(long nodeId) {
+        return node.getDatabase().getPhase(nodeId) == NodePhase.WARMING_UP;
     }
 
     @Override

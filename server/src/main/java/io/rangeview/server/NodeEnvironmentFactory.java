@@ -69,6 +69,7 @@ final class NodeEnvironmentFactory {
                 disk,
                 new ChecksummedFile(directory.getMetadataFile()),
                 new LocationStorage(System.getenv()),
+                CompilerMonitor.createForProcess()::isBusy,
                 createNodeOptions());
     }
 

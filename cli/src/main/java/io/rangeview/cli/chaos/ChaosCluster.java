@@ -70,7 +70,11 @@ public final class ChaosCluster implements AutoCloseable {
 
     /** Assigns the nodes to {@code siteCount} sites in turn. */
     public ChaosCluster(
-            Path directory, AddressPrefix addressPrefix, ClusterSettings settings, int siteCount, LaunchOptions launchOptions)
+            Path directory,
+            AddressPrefix addressPrefix,
+            ClusterSettings settings,
+            int siteCount,
+            LaunchOptions launchOptions)
             throws IOException {
         this.directory = directory;
         this.addressPrefix = addressPrefix;

@@ -1,6 +1,5 @@
 package io.rangeview.cli.drill;
 
-import java.util.List;
 import io.rangeview.bench.checker.RestoreChecker;
 import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
@@ -16,6 +15,7 @@ import io.rangeview.bench.workload.TrafficOptions;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.local.LocalNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -64,16 +64,18 @@ public final class DrillTraffic implements AutoCloseable {
         }
         workload.loadRows(_ -> {});
         cluster.waitUntilSettled();
+        // A closed loop cannot overload the cold nodes and the cold client.
+        double peakRate = measurePeak(warmUpDuration);
         int writesPerSecond = switch (rate) {
             case Rate.Fixed(int fixedRate) -> fixedRate;
-            case Rate.Relative(int percent) -> (int) Math.ceil(measurePeak(warmUpDuration) * percent / 100);
-            case Rate.Maximum _ -> (int) Math.ceil(measurePeak(warmUpDuration));
+            case Rate.Relative(int percent) -> (int) Math.ceil(peakRate * percent / 100);
+            case Rate.Maximum _ -> (int) Math.ceil(peakRate);
         };
         report.printResult("Load: " + writesPerSecond + " writes/s");
         int maxInFlight = Math.max(TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT, IN_FLIGHT_SECONDS * writesPerSecond);
         workload.startTraffic(new TrafficOptions(writesPerSecond, maxInFlight, LAG_PROBES_PER_SECOND, true));
         probe.start();
-        Thread.sleep(rate instanceof Rate.Fixed ? warmUpDuration : PEAK_MEASUREMENT_DURATION);
+        Thread.sleep(PEAK_MEASUREMENT_DURATION);
         takeInterval();
     }
 

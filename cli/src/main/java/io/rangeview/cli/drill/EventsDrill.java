@@ -173,7 +173,8 @@ final class EventsDrill {
     }
 
     private void runJob(Function<AdminClient, JobStatus> jobStarter) throws InterruptedException {
-        long jobId = jobStarter.apply(cluster.createClient().connectToLiveNode()).id();
+        long jobId =
+                jobStarter.apply(cluster.createClient().connectToLiveNode()).id();
         JobStatus job = cluster.createClient().waitUntilJobEnds(jobId, Poller.NO_TIMEOUT);
         if (!job.state().equals("DONE")) {
             throw new CommandException(JobReports.describeProgress(job));
@@ -182,9 +183,12 @@ final class EventsDrill {
 
     /** An event includes the return of the leaderships that it has moved. */
     private void waitForLeaderships() throws InterruptedException {
-        cluster.waitForStatus("every node leads about its share of the ranges", status -> status.nodes().stream()
-                .filter(node -> node.leaderCount() < 3 * status.ranges().size() / status.nodes().size() / 4)
-                .findFirst()
-                .map(node -> node.address() + " leads " + node.leaderCount()));
+        cluster.waitForStatus(
+                "every node leads about its share of the ranges",
+                status -> status.nodes().stream()
+                        .filter(node -> node.leaderCount()
+                                < 3 * status.ranges().size() / status.nodes().size() / 4)
+                        .findFirst()
+                        .map(node -> node.address() + " leads " + node.leaderCount()));
     }
 }

@@ -75,8 +75,8 @@ abstract class LocalDrillCommand extends BaseCommand {
         AddressPrefix prefix = addressPrefix != null ? addressPrefix : AddressPrefix.findFreePrefix(maxNodeCount);
         var report = new DrillReport(getOutput(), getErrorOutput());
         getErrorOutput().println("Nodes are on " + prefix + ".*, and files in " + runDirectory);
-        try (var cluster =
-                new ChaosCluster(runDirectory, prefix, settings, siteCount, new LaunchOptions(nodeSettings, jvmOptions, cpus))) {
+        try (var cluster = new ChaosCluster(
+                runDirectory, prefix, settings, siteCount, new LaunchOptions(nodeSettings, jvmOptions, cpus))) {
             cluster.reserveCpuShares(maxNodeCount);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilSettled();

@@ -19,7 +19,7 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
     @Option(
             names = "--rate",
             paramLabel = "N|P%%",
-            description = "Writes a second, or a share of the peak, which is then measured first (default: 50%%).")
+            description = "Writes a second, or a share of the measured peak (default: 50%%).")
     String rateText = "50%";
 
     @Option(names = "--warm-up-seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Decides when a shard that has just started has applied its own log, and the entries or the snapshots of what it missed. Until
+ * Decides when a shard that has just started or returned has applied its own log, and the entries or the snapshots of what it missed. Until
  * then that work takes all its CPU time, so the node accepts no clients, and its peers give it no reads, feeds or leadership.
  *
  * <p>Only latency depends on this, so every wait is bounded.
@@ -28,7 +28,8 @@ public final class ReplayMonitor {
     private final ShardRuntime runtime;
     private final Supplier<ClusterMetadata> metadataSupplier;
     private final ReplicaHost replicas;
-    private final long startNanos;
+    private long startNanos;
+    private boolean isReplaying = true;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
     /** The commit index of each range at the first poll that found it verified. */
@@ -41,17 +42,25 @@ public final class ReplayMonitor {
         this.startNanos = runtime.getNowNanos();
     }
 
+    /** Returns a future that completes at the end of the first replay. */
     public CompletableFuture<Void> getCompletion() {
         return completion;
     }
 
-    /** Returns whether the shard is still replaying. After the first false, it always returns false. */
+    /** Starts another replay, because the shard has been absent. */
+    public void restart() {
+        isReplaying = true;
+        startNanos = runtime.getNowNanos();
+        replayEndIndexByRange.clear();
+    }
+
+    /** Returns whether the shard is still replaying. After a false, it returns false until {@link #restart}. */
     public boolean pollReplay() {
-        if (!completion.isDone()
-                && (runtime.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
+        if (isReplaying && (runtime.getNowNanos() - startNanos >= REPLAY_TIMEOUT_NANOS || !isAnyRangeBehind())) {
+            isReplaying = false;
             completion.complete(null);
         }
-        return !completion.isDone();
+        return isReplaying;
     }
 
     private boolean isAnyRangeBehind() {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class ViewReader {
     private final Store store;
     private final ViewGate gate;
     private final ViewReplicaControl control;
+    private final BooleanSupplier isIsolated;
     private final RetainedSnapshots retainedSnapshots;
     private final ArrayDeque<GatedRead> waitingReads = new ArrayDeque<>();
     private final ArrayDeque<OptionalWait> optionalWaits = new ArrayDeque<>();
@@ -143,7 +145,10 @@ public final class ViewReader {
         }
     }
 
-    /** @param shardMetadata returns the metadata that the shard has been told of, on its loop */
+    /**
+     * @param shardMetadata returns the metadata that the shard has been told of, on its loop
+     * @param isIsolated whether the shard reaches no majority, so that no read should wait for a proof
+     */
     public ViewReader(
             ShardRuntime runtime,
             Supplier<ClusterMetadata> shardMetadata,
@@ -151,7 +156,8 @@ public final class ViewReader {
             ReadThrottle readThrottle,
             Store store,
             ViewGate gate,
-            ViewReplicaControl control) {
+            ViewReplicaControl control,
+            BooleanSupplier isIsolated) {
         this.runtime = runtime;
         this.loop = runtime.loop();
         this.shardMetadata = shardMetadata;
@@ -163,6 +169,7 @@ public final class ViewReader {
         this.store = store;
         this.gate = gate;
         this.control = control;
+        this.isIsolated = isIsolated;
         this.retainedSnapshots = new RetainedSnapshots(runtime, gate.getReclaimableSnapshots());
         gate.addListener(() -> {
             if (hasWaitingReads) {
@@ -376,6 +383,10 @@ public final class ViewReader {
     }
 
     private void awaitNewProofs(GatedRead read) {
+        if (isIsolated.getAsBoolean() && !getStatus(read).isFresh(clock, PREFERRED_PROOF_AGE_NANOS)) {
+            read.callback().accept(createRefusal(read, getStatus(read)));
+            return;
+        }
         if (!isExpiryScheduled) {
             isExpiryScheduled = true;
             loop.schedule(SERIAL_TIMEOUT_NANOS, this::expireWaitingReads);

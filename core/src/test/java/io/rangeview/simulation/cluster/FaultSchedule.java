@@ -164,7 +164,7 @@ final class FaultSchedule {
                 (random.nextInt(3) == 0 ? cluster.getMachines() : List.of(machine)).forEach(this::fillDisk);
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
-                reportViewLag(process, new LoadReport(random.nextLong(1000, 4000) * MILLISECOND, false), isActive);
+                reportViewLag(process, LoadReport.ofViewLag(random.nextLong(1000, 4000) * MILLISECOND), isActive);
                 undoLater("reports of view lag to " + machine, () -> isActive.set(false));
             }
         }

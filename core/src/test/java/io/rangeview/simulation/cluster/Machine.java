@@ -46,6 +46,7 @@ public final class Machine {
     private @Nullable NodeStatus status;
     private @Nullable ByteBuffer proofMemory;
     private boolean isDiskNeverRestored;
+    private boolean isCompilerBusy;
     private boolean isNodeStarted;
     private boolean isDiskOld;
     private boolean isOldDiskDetectionRequired;
@@ -102,6 +103,7 @@ public final class Machine {
                 reservations,
                 disk.getMetadataFile(),
                 cluster.getBackupStorage(),
+                () -> isCompilerBusy,
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;
@@ -332,5 +334,9 @@ public final class Machine {
     Optional<MemoryAccounts> findMemoryAccounts() {
         return Optional.ofNullable(node)
                 .map(startedNode -> startedNode.getDatabase().getMemoryAccounts());
+    }
+
+    public void setCompilerBusy(boolean isBusy) {
+        isCompilerBusy = isBusy;
     }
 }

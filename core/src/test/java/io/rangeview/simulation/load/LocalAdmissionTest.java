@@ -277,7 +277,7 @@ final class LocalAdmissionTest {
 
     /** Makes {@code machine} believe that the two other nodes lag so far that it must refuse every write. */
     private void reportViewLagTo(Machine machine) {
-        LoadReport report = new LoadReport(Duration.ofSeconds(5).toNanos(), false);
+        LoadReport report = LoadReport.ofViewLag(Duration.ofSeconds(5).toNanos());
         for (Machine peer : cluster.getMachines()) {
             if (peer != machine) {
                 machine.getProcess()

@@ -31,7 +31,7 @@ final class StepSchedulerTest {
         List<RangePlacement> ranges = List.of(new RangePlacement(1, 0, List.of(runtime.nodeId()), List.of(), null));
         runtime.loop()
                 .scheduleRepeatedly(
-                        LoadDirectory.TICK_NANOS, () -> loads.publishReport(new LoadReport(lagNanos, false), ranges));
+                        LoadDirectory.TICK_NANOS, () -> loads.publishReport(LoadReport.ofViewLag(lagNanos), ranges));
         var budget = new MaintenanceBudget(new MaintenanceBucket(runtime.clock()), runtime, process.getRaftLog());
         var scheduler = new StepScheduler(runtime.loop(), budget, MaintenancePriority.REBUILD, loads);
         StepScheduler.Step step = completion -> {

@@ -33,6 +33,9 @@ public interface AdministeredNode {
     /** Returns whether this node currently hears from {@code nodeId}, which may be its own id, and that node has replayed its log. */
     boolean isReachable(long nodeId);
 
+    /** Returns whether {@code nodeId}, which may be this node's id, has started under load and does not take all its work yet. */
+    boolean isWarmingUp(long nodeId);
+
     /** Tells all reachable nodes that none of them runs on an old copy of its disk. */
     void confirmDisks();
 

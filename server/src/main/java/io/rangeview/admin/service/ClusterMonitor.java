@@ -79,8 +79,8 @@ final class ClusterMonitor implements ViewStatusSource {
     private Dashboard buildDashboard(Map<Long, NodeStatus> statuses, long timeMillis, long intervalMillis) {
         MetadataService service = node.getMetadataService();
         ClusterMetadata metadata = service.getMetadata();
-        ClusterStatus status =
-                ClusterStatusBuilder.buildStatus(metadata, statuses, service.getLeaderId(), node::isReachable);
+        ClusterStatus status = ClusterStatusBuilder.buildStatus(
+                metadata, statuses, service.getLeaderId(), node::isReachable, node::isWarmingUp);
         views = status.views().stream()
                 .map(ClusterMonitor::convertView)
                 .sorted(Comparator.comparing(ViewStatus::keyspace).thenComparing(ViewStatus::name))

@@ -44,7 +44,7 @@ final class ClusterOperations {
         ClusterMetadata metadata = metadataAccess.readLatestOrLocal();
         Map<Long, NodeStatus> statuses = collectStatuses();
         return ClusterStatusBuilder.buildStatus(
-                metadata, statuses, node.getMetadataService().getLeaderId(), node::isReachable);
+                metadata, statuses, node.getMetadataService().getLeaderId(), node::isReachable, node::isWarmingUp);
     }
 
     /** If a live node has moved to a dead member's address, the address means the dead one. A replaced member leaves by itself, unless it blocks ranges. */

@@ -77,7 +77,7 @@ final class ClusterStatusBuilder {
     }
 
     static ClusterStatus buildStatus(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, long metadataLeaderId) {
-        return buildStatus(metadata, statuses, metadataLeaderId, statuses::containsKey);
+        return buildStatus(metadata, statuses, metadataLeaderId, statuses::containsKey, _ -> false);
     }
 
     /** Builds the cluster's status from {@code statuses}, which holds the live nodes by id. {@code isReachable} tests this node's own connections. */
@@ -85,14 +85,16 @@ final class ClusterStatusBuilder {
             ClusterMetadata metadata,
             Map<Long, NodeStatus> statuses,
             long metadataLeaderId,
-            LongPredicate isReachable) {
+            LongPredicate isReachable,
+            LongPredicate isWarmingUp) {
         // A node with a stalled disk cannot store its removal, and keeps reporting its old replicas.
         Map<Long, NodeStatus> currentStatuses = new TreeMap<>(statuses);
         currentStatuses.keySet().removeIf(nodeId -> metadata.findRemovedNode(nodeId) != null);
-        return new ClusterStatusBuilder(metadata, currentStatuses, metadataLeaderId).assembleStatus(isReachable);
+        return new ClusterStatusBuilder(metadata, currentStatuses, metadataLeaderId)
+                .assembleStatus(isReachable, isWarmingUp);
     }
 
-    private ClusterStatus assembleStatus(LongPredicate isReachable) {
+    private ClusterStatus assembleStatus(LongPredicate isReachable, LongPredicate isWarmingUp) {
         checkFormation();
         List<NodeSummary> nodes =
                 metadata.members().stream().map(this::summarizeNode).toList();
@@ -103,6 +105,10 @@ final class ClusterStatusBuilder {
                         node -> problems.add(
                                 "node " + node.address()
                                         + " is up, but has no connection to the node that reports this, or is replaying its log; if that lasts over 30 s, repair that link"));
+        nodes.stream()
+                .filter(node -> isWarmingUp.test(node.id()))
+                .forEach(node -> problems.add("node " + node.address()
+                        + " is warming up, which takes up to a minute; stop no node of another rack until then"));
         nodes.forEach(this::checkDiskSpace);
         nodes.forEach(this::checkClock);
         checkRemovals(nodes);

@@ -70,6 +70,9 @@ final class MonitoringRoutes {
         if (!node.describeNode().serving()) {
             throw new AdminException(HTTP_UNAVAILABLE, "the node does not serve CQL: it is joining or stopping");
         }
+        if (node.isWarmingUp(node.describeNode().id())) {
+            throw new AdminException(HTTP_UNAVAILABLE, "the node is warming up");
+        }
         List<Member> members = node.getMetadataService().getMetadata().members().stream()
                 .filter(Member::isActive)
                 .toList();

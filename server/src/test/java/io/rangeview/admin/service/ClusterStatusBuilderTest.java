@@ -194,9 +194,17 @@ class ClusterStatusBuilderTest {
     }
 
     @Test
+    void isUnhealthyWhileANodeWarmsUp() {
+        ClusterStatus status = ClusterStatusBuilder.buildStatus(
+                node.getMetadata(), node.statuses, 1, _ -> true, nodeId -> nodeId == 2);
+
+        assertThat(status.problems()).singleElement().asString().startsWith("node 127.0.0.2 is warming up");
+    }
+
+    @Test
     void namesABrokenLink() {
-        ClusterStatus status =
-                ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1, nodeId -> nodeId != 2);
+        ClusterStatus status = ClusterStatusBuilder.buildStatus(
+                node.getMetadata(), node.statuses, 1, nodeId -> nodeId != 2, _ -> false);
 
         assertThat(status.problems())
                 .singleElement()

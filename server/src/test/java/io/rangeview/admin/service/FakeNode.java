@@ -52,6 +52,7 @@ import java.util.function.Consumer;
 
 /** Node 1 of a healthy cluster with nodes 1 to 3, two ranges that node 1 leads, and the view {@code ks.by_driver}. */
 final class FakeNode implements AdministeredNode, MetadataService {
+    volatile long warmingNodeId;
     static final int VIEW_ID = 2;
     static final ClusterIdentity IDENTITY = new ClusterIdentity(new UUID(1, 2), "test", 2, 1, 3);
 
@@ -236,6 +237,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
         return resumption.thenApply(_ -> new TreeMap<>(statuses));
+    }
+
+    @Override
+    public boolean isWarmingUp(long nodeId) {
+        return nodeId == warmingNodeId;
     }
 
     @Override

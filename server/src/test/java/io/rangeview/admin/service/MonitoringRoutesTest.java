@@ -57,6 +57,13 @@ class MonitoringRoutesTest {
     }
 
     @Test
+    void isNotReadyWhileItWarmsUp() throws IOException {
+        node.warmingNodeId = node.describeNode().id();
+
+        assertThat(sendGet("/ready")).startsWith("HTTP/1.1 503").contains("warming up");
+    }
+
+    @Test
     void isNotReadyUntilItServesCql() throws IOException {
         node.isServing = false;
 
