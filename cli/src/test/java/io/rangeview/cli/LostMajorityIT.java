@@ -23,7 +23,8 @@ class LostMajorityIT {
 
     @Test
     void survivorThatCrashedBeforeOverrideKeepsEveryWriteInItsLog() throws Exception {
-        try (var cluster = ProcessCluster.startCluster("lost-range-majority", 5, RANGE_COUNT, "--shards=2");
+        try (var cluster = ProcessCluster.startCluster(
+                        "lost-range-majority", 5, RANGE_COUNT, "--shards=2", "--set=event_loop_threads=2");
                 var parcels = new ParcelTable(cluster)) {
             loadParcels(parcels);
             // While node 3 is dead, each write needs both other replicas, so the survivor's log has all of them.

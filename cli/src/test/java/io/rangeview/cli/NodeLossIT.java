@@ -22,7 +22,8 @@ class NodeLossIT {
 
     @Test
     void restartedNodeCatchesUpAndWholeClusterSurvivesKill() throws Exception {
-        try (var cluster = ProcessCluster.startCluster("restart", 3, RANGE_COUNT, "--shards=2");
+        try (var cluster = ProcessCluster.startCluster(
+                        "restart", 3, RANGE_COUNT, "--shards=2", "--set=event_loop_threads=2");
                 var traffic = CheckedTraffic.startTraffic(cluster, ROW_COUNT, ShipmentView.values())) {
             LocalNode node = cluster.getNode(2);
             long nodeId = cluster.getMember(node).id();

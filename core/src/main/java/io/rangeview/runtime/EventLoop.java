@@ -3,7 +3,7 @@ package io.rangeview.runtime;
 import java.util.concurrent.Executor;
 
 /**
- * The single thread that owns one shard's protocol state. An exception that escapes a task stops the node.
+ * The single thread that owns the protocol state of one or more shards. An exception that escapes a task stops the node.
  *
  * <p>The methods that take a task are thread-safe.
  */

@@ -162,7 +162,11 @@ final class NodeInstance {
                 directory, configuration.memory(), configuration.rangeStoreMinBytes(), diskMeter.getReservations()));
         NodeSecurity security = configuration.requiresCredentials() ? createSecurity() : null;
         NettyRuntime runtime = new NettyRuntime(
-                identity.nodeId(), clusterIdentity.shardCount(), SocketProvider.selectFastest(), failStop);
+                identity.nodeId(),
+                clusterIdentity.shardCount(),
+                configuration.maxEventLoopCount(),
+                SocketProvider.selectFastest(),
+                failStop);
         openResources.push(() -> shutDownRuntime(runtime));
         InternodeServer internodeServer = bindInternodeServer(runtime, security);
         checkPortIsFree("admin_port", configuration.adminPort());

@@ -87,6 +87,7 @@ final class EmbeddedCluster implements AutoCloseable {
         settings.put("data_directory", dataDirectory.toString());
         settings.put("seeds", seeds);
         settings.put("memory", "512m");
+        settings.put("event_loop_threads", SHARD_COUNT);
         return NodeConfiguration.parseSettings(settings, root);
     }
 

@@ -66,7 +66,10 @@ public final class ChaosCommand extends BaseCommand {
     @Nullable
     Integer rangeCount;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Event loops per node (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "The most event loop threads of a node (default: ${DEFAULT-VALUE}).")
     int shardCount = 1;
 
     @Option(names = "--profile", paramLabel = "PROFILE", description = "full or projected (default: projected).")

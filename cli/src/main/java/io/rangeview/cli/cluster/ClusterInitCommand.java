@@ -33,7 +33,7 @@ final class ClusterInitCommand extends LocalClusterCommand {
     @Nullable
     Integer rangeCount;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Event loops per node (default: 1).")
+    @Option(names = "--shards", paramLabel = "N", description = "The most event loop threads of a node (default: 1).")
     int shardCount = 1;
 
     @Mixin

@@ -72,7 +72,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
     @Nullable
     Integer rangeCount;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Event loops per node (default: 1).")
+    @Option(names = "--shards", paramLabel = "N", description = "The most event loop threads of a node (default: 1).")
     @Nullable
     Integer shardCount;
 

@@ -48,7 +48,11 @@ public final class InitCommand extends BaseCommand {
             description = "The number of ranges, for good: a power of two, 8 to 16 for each node that you expect.")
     int rangeCount;
 
-    @Option(names = "--shards", paramLabel = "N", defaultValue = "4", description = "Event loops per node, for good.")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            defaultValue = "4",
+            description = "The most event loop threads that a node can use; permanent.")
     int shardCount;
 
     @Mixin

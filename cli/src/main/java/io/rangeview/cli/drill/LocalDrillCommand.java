@@ -41,7 +41,10 @@ abstract class LocalDrillCommand extends BaseCommand {
     @Nullable
     Integer rangeCount;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Event loops per node (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "The most event loop threads of a node (default: ${DEFAULT-VALUE}).")
     int shardCount = 1;
 
     @Option(names = "--sites", paramLabel = "N", description = "Sites, which the nodes are in by turns (default: 1).")

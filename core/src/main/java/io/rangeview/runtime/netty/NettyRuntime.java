@@ -8,10 +8,14 @@ import io.rangeview.runtime.ThreadPriority;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The threads of one node: per shard, an event loop and two worker pools whose threads start on demand. */
+/**
+ * The threads of one node: event loops, each with two worker pools whose threads start on demand. The shard count belongs to the
+ * cluster and the loop count to the node, so shard i runs on loop {@code i % loopCount}.
+ */
 public final class NettyRuntime {
     /** Enough outstanding reads to keep an SSD busy. */
     private static final int MAX_FOREGROUND_THREADS_PER_SHARD = 16;
@@ -24,44 +28,67 @@ public final class NettyRuntime {
     private final List<ShardRuntime> shards = new ArrayList<>();
 
     public NettyRuntime(long nodeId, int shardCount, SocketProvider socketProvider, FailStop failStop) {
+        this(nodeId, shardCount, shardCount, socketProvider, failStop);
+    }
+
+    /** Creates {@code maxLoopCount} event loops, or one for each shard if that is fewer. */
+    public NettyRuntime(
+            long nodeId, int shardCount, int maxLoopCount, SocketProvider socketProvider, FailStop failStop) {
         this.failStop = failStop;
         SecureRandom seedSource = new SecureRandom();
         long incarnation = seedSource.nextLong(1, Long.MAX_VALUE);
         Clock clock = new SystemClock();
         ClusterClock clusterClock = new ClusterClock(clock);
-        int cpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / shardCount);
-        for (int index = 0; index < shardCount; index++) {
-            NettyEventLoop loop = new NettyEventLoop("shard" + index, socketProvider, failStop);
+        int loopCount = Math.min(shardCount, maxLoopCount);
+        int cpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / loopCount);
+        int shardsPerLoop = Math.ceilDiv(shardCount, loopCount);
+        for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+            NettyEventLoop loop = new NettyEventLoop("shard" + loopIndex, socketProvider, failStop);
             ThreadWorkerPool foreground = new ThreadWorkerPool(
-                    "foreground" + index,
-                    MAX_FOREGROUND_THREADS_PER_SHARD,
+                    "foreground" + loopIndex,
+                    MAX_FOREGROUND_THREADS_PER_SHARD * shardsPerLoop,
                     cpuCount,
                     ThreadPriority.FOREGROUND,
                     loop,
                     failStop);
             ThreadWorkerPool background = new ThreadWorkerPool(
-                    "background" + index,
-                    MAX_BACKGROUND_THREADS_PER_SHARD,
+                    "background" + loopIndex,
+                    MAX_BACKGROUND_THREADS_PER_SHARD * shardsPerLoop,
                     cpuCount,
                     ThreadPriority.BACKGROUND,
                     loop,
                     failStop);
-            SplittableRandom random = new SplittableRandom(seedSource.nextLong());
             loop.setPacingWorkers(foreground);
             loops.add(loop);
             pools.add(foreground);
             pools.add(background);
-            shards.add(new ShardRuntime(
-                    nodeId, incarnation, index, shardCount, clock, clusterClock, loop, foreground, background, random));
+            for (int index = loopIndex; index < shardCount; index += loopCount) {
+                SplittableRandom random = new SplittableRandom(seedSource.nextLong());
+                shards.add(new ShardRuntime(
+                        nodeId,
+                        incarnation,
+                        index,
+                        shardCount,
+                        clock,
+                        clusterClock,
+                        loop,
+                        foreground,
+                        background,
+                        random));
+            }
         }
+        shards.sort(Comparator.comparingInt(ShardRuntime::shardIndex));
     }
 
     public List<ShardRuntime> getShards() {
         return List.copyOf(shards);
     }
 
+    /** Returns each shard's loop, by shard index. A loop that several shards share appears once for each. */
     public List<NettyEventLoop> getLoops() {
-        return List.copyOf(loops);
+        return shards.stream()
+                .map(shard -> loops.get(shard.shardIndex() % loops.size()))
+                .toList();
     }
 
     /**

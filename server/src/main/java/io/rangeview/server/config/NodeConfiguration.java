@@ -19,6 +19,7 @@ import java.util.Map;
  * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
  * @param dnsNames for the certificate that the node issues itself
  * @param machine nodes with the same value share a failure domain
+ * @param maxEventLoopCount the node uses fewer if the cluster has fewer shards
  * @param slowRequestThreshold zero disables the slow request log
  * @param backgroundRepairInterval zero disables automatic repairs
  * @param requiresCredentials whether every port uses TLS and authenticates its peers
@@ -38,6 +39,7 @@ public record NodeConfiguration(
         int adminPort,
         List<InetSocketAddress> seeds,
         MemoryBudget memory,
+        int maxEventLoopCount,
         Duration requestTimeout,
         Duration slowRequestThreshold,
         Duration nodeDownTimeout,
@@ -55,6 +57,10 @@ public record NodeConfiguration(
     public static final int DEFAULT_CQL_PORT = 9042;
     public static final int DEFAULT_ADMIN_PORT = 7180;
     private static final int MAX_PORT = 65_535;
+    private static final int MAX_EVENT_LOOP_COUNT = 1_024;
+    /** The event loops take about a third of a busy node's CPU time. */
+    private static final int CPUS_PER_EVENT_LOOP = 3;
+
     private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug");
 
     public InetSocketAddress getInternodeAddress() {
@@ -91,6 +97,11 @@ public record NodeConfiguration(
                         .toList(),
                 MemoryBudget.parseSize(reader.readString("memory", "1g"))
                         .withExtraRowCacheBytes(reader.readByteCount("extra_row_cache_memory", 0)),
+                reader.readInt(
+                        "event_loop_threads",
+                        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CPUS_PER_EVENT_LOOP),
+                        1,
+                        MAX_EVENT_LOOP_COUNT),
                 reader.readPositiveDuration("request_timeout", NodeOptions.DEFAULT.requestTimeout()),
                 reader.readDuration(
                         "slow_request_threshold", Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS)),

@@ -7,7 +7,7 @@ import io.rangeview.server.config.ConfigurationException;
  * What {@code init} chooses for a cluster. Only {@code replicaLayout} can change later.
  *
  * @param rangeCount a power of two
- * @param shardCount event loops per node
+ * @param shardCount the most event loops that a node can use
  * @param initialNodeCount ranges are placed when this many nodes have joined
  */
 public record ClusterSettings(
