@@ -27,6 +27,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.KeyRange;
@@ -232,6 +233,12 @@ public final class ClusterDatabase implements Database {
     @Override
     public void scheduleTask(long delayNanos, Runnable task) {
         loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
+        return startRead(layout.getRange(request.cursor().firstToken()), new RangeRequest.ChangeRead(request))
+                .thenApply(result -> requireNonNull(result));
     }
 
     /** The cluster time decides which values have expired. */

@@ -13,6 +13,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.OptionalLong;
@@ -110,6 +111,8 @@ public interface Database {
 
     /** Runs {@code task} on an event loop after {@code delayNanos}. */
     default void scheduleTask(long delayNanos, Runnable task) {}
+    /** Reads the next changes of one range of a table that has a change stream. */
+    CompletableFuture<ReadResult> readChanges(ChangeRequest request);
 
     /** Releases the {@link ReadResult#snapshotIds} of a result, without waiting. If that fails, they expire. */
     default void releaseSnapshots(List<SnapshotId> snapshotIds) {}

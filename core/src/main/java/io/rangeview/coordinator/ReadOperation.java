@@ -20,7 +20,7 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
     @Override
     public boolean isScan() {
         ReadRequest read = findRead();
-        return read != null && read.isScan();
+        return request instanceof RangeRequest.ChangeRead || (read != null && read.isScan());
     }
 
     /** The reads of a view's buckets share the weight of one read. A request that returns no rows has none. */

@@ -2,12 +2,14 @@ package io.rangeview.coordinator;
 
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.BaseReader;
+import io.rangeview.coordinator.read.ChangeReader;
 import io.rangeview.coordinator.read.ReferenceHandler;
 import io.rangeview.coordinator.read.ReplacedValues;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Values;
 import io.rangeview.table.read.ReadThrottle;
@@ -24,6 +26,7 @@ final class RequestHandler {
 
     private final CoordinatorEnvironment environment;
     private final BaseReader baseReader;
+    private final ChangeReader changeReader;
     private final ReplicaHost replicas;
     private final ViewReader viewReader;
     private final ReferenceHandler referenceHandler;
@@ -46,6 +49,7 @@ final class RequestHandler {
         this.environment = environment;
         this.baseReader =
                 new BaseReader(environment.runtime().loop(), readThrottle, viewReader, environment.metadata());
+        this.changeReader = new ChangeReader(readThrottle);
         this.replicas = replicas;
         this.viewReader = viewReader;
         this.referenceHandler = new ReferenceHandler(readThrottle, replacedValues);
@@ -82,6 +86,11 @@ final class RequestHandler {
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.ChangeRead(ChangeRequest read) ->
+                admitRead(
+                        callback,
+                        done -> withReplica(
+                                range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
             case RangeRequest.SnapshotRelease release -> {
                 viewReader.releaseSnapshot(release.snapshotId());
                 callback.accept(Reply.DONE);

@@ -8,6 +8,7 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.WriteKind;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -33,6 +34,11 @@ final class RequestValidator {
             case RangeRequest.Write write -> validateWrite(write, range, layout, schema);
             case RangeRequest.BaseRead(ReadRequest read) -> validateRead(read, range, layout);
             case RangeRequest.ViewRead viewRead -> validateRead(viewRead.read(), range, layout);
+            case RangeRequest.ChangeRead(ChangeRequest read) ->
+                require(
+                        read.valueColumnIds().size() <= MAX_COLUMN_ID
+                                && read.valueColumnIds().stream().allMatch(columnId -> columnId <= MAX_COLUMN_ID),
+                        "it selects a column that does not exist");
             case RangeRequest.CellRead read -> read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
             case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
             case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _ -> {}

@@ -9,13 +9,18 @@ import java.time.Duration;
  * @param requestTimeout how long a coordinator retries one request
  * @param changeLogRetention how long an outage of a view replica the change log can bridge
  * @param changeLogMaxBytes the most change log that this node keeps, whatever its age
+ * @param imageLogMaxBytes the most images that this node keeps for change streams and the archive
  * @param memoryBytesPerShard the root of the {@link MemoryAccounts}, divided by the shard count
  */
 public record NodeOptions(
-        Duration requestTimeout, Duration changeLogRetention, long changeLogMaxBytes, long memoryBytesPerShard) {
+        Duration requestTimeout,
+        Duration changeLogRetention,
+        long changeLogMaxBytes,
+        long imageLogMaxBytes,
+        long memoryBytesPerShard) {
     /** The request timeout is below the Java driver's 2 s, so that its users see the server's error. */
     public static final NodeOptions DEFAULT = new NodeOptions(
-            Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, MemoryAccounts.FULL_QUEUE_SHARD_BYTES);
+            Duration.ofMillis(1800), Duration.ofHours(3), 16L << 30, 256L << 30, MemoryAccounts.FULL_QUEUE_SHARD_BYTES);
 
     /** Returns the maximum of a shard's ordinary queues. */
     public long queueBytes() {

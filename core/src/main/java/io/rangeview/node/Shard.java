@@ -43,6 +43,7 @@ import io.rangeview.table.FaultInjector;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ApplyBacklog;
 import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.ImageLogTrimmer;
 import io.rangeview.table.replica.LargeEntryPermits;
 import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.replica.ProposalQuota;
@@ -218,6 +219,10 @@ final class Shard {
                                 MIN_TRIM_INTERVAL_NANOS,
                                 MAX_TRIM_INTERVAL_NANOS),
                         () -> replicas.trimChangeLogs(options.changeLogRetention(), changeLogBytes));
+        runtime.loop()
+                .scheduleRepeatedly(
+                        ImageLogTrimmer.INTERVAL_NANOS,
+                        () -> replicas.trimImageLogs(options.imageLogMaxBytes() / runtime.shardCount()));
     }
 
     void start() {

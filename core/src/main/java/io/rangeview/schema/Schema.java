@@ -223,10 +223,12 @@ public final class Schema {
                 newPlanVersions.put(table.id(), getPlanVersion(table.id()));
             }
         }
+        List<Table> numberedTables = new ArrayList<>(newTables);
+        newNextTableId = ChangeStreams.assignIds(this, numberedTables, newNextTableId);
         return new Schema(
                 version + 1,
                 newKeyspaces,
-                newTables,
+                numberedTables,
                 newNextTableId,
                 newPlanVersions,
                 computeTypeVersions(newKeyspaces),

@@ -11,6 +11,7 @@ import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.schema.Schema;
 import java.util.List;
@@ -132,6 +133,11 @@ final class FakeDatabase {
         @Override
         public MemoryAccounts getMemoryAccounts() {
             return memory;
+        }
+
+        @Override
+        public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
+            throw new UnsupportedOperationException("this fake records no changes");
         }
 
         @Override

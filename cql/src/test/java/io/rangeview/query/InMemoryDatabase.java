@@ -24,6 +24,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.WriteKind;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -193,6 +194,11 @@ final class InMemoryDatabase implements Database {
     @Override
     public MemoryAccounts getMemoryAccounts() {
         return memory;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
+        throw new UnsupportedOperationException("this fake records no changes");
     }
 
     @Override

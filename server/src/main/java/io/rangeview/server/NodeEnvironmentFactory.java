@@ -101,6 +101,7 @@ final class NodeEnvironmentFactory {
                 configuration.requestTimeout(),
                 configuration.changeLogRetention(),
                 configuration.changeLogMaxBytes(),
+                configuration.changeStreamMaxBytes(),
                 shardBytes);
     }
 

@@ -7,6 +7,7 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.read.ReferencedCell;
 import java.util.List;
@@ -21,6 +22,7 @@ public sealed interface RangeRequest extends Encodable {
     int CELL_READ_TAG = 10;
     int CURRENT_ROW_READ_TAG = 11;
     int SNAPSHOT_RELEASE_TAG = 12;
+    int CHANGE_READ_TAG = 16;
 
     /**
      * A write for the leader.
@@ -40,6 +42,14 @@ public sealed interface RangeRequest extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(BASE_READ_TAG));
+        }
+    }
+
+    /** A read of a change stream that sees every acknowledged write. Any replica serves it. */
+    record ChangeRead(ChangeRequest read) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            read.writeTo(writer.writeByte(CHANGE_READ_TAG));
         }
     }
 
@@ -111,6 +121,7 @@ public sealed interface RangeRequest extends Encodable {
         return switch (tag) {
             case WRITE_TAG -> new Write(WriteId.readFrom(reader), reader.readVarLong(), EncodedWrite.readFrom(reader));
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
+            case CHANGE_READ_TAG -> new ChangeRead(ChangeRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case SNAPSHOT_RELEASE_TAG -> new SnapshotRelease(SnapshotId.readFrom(reader));
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());

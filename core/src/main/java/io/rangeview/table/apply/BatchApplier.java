@@ -23,6 +23,7 @@ import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.image.ImageAppender;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchlog.BatchLogApplier;
 import io.rangeview.table.row.RowStorage;
@@ -71,7 +72,10 @@ public final class BatchApplier {
         this.faults = faults;
         this.counters = counters;
         this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer));
-        this.recorder = new ChangeRecorder(state, buffer);
+        this.recorder = new ChangeRecorder(
+                state,
+                buffer,
+                new ImageAppender(store, state.getKeyspace(), state.getImageLogEnds(), buffer.getWrites()));
         this.writeApplier = new WriteApplier(state, buffer, recorder, faults, counters, outcomes);
         this.transactionApplier = new TransactionApplier(writeApplier, outcomes);
         this.batchLogApplier = new BatchLogApplier(state, buffer, recorder::recordInternal);
@@ -117,6 +121,7 @@ public final class BatchApplier {
                 changes);
         byte[] encodedRecord = record.toBytes(state.getScratch());
         state.addChangeLogBytes(encodedRecord.length);
+        recorder.getImages().finishRecords();
         writes.addAll(buffer.getWrites());
         writes.put(Family.CHANGE_LOG, state.getKeyspace().getChangeLogKey(position.index()), encodedRecord);
         state.writeCheckpointIfDue(writes, faults.getChunkSize(RangeState.CHECKPOINT_INTERVAL_ENTRIES));
@@ -175,6 +180,7 @@ public final class BatchApplier {
     /** Returns the outcome of the write that {@code command} finished, if any. */
     private @Nullable WriteOutcome applyCommand(Command command, long index) {
         state.setLeaderTimeMicros(command.leaderTimeMicros());
+        recorder.getImages().startEntry(index, command.leaderTimeMicros());
         WriteOutcome outcome = null;
         switch (command) {
             case Command.Write write -> outcome = transactionApplier.applyWrite(write);
@@ -215,6 +221,8 @@ public final class BatchApplier {
             state.getAttemptMarks().addRemovals(oldSchema.getSchema(), schema, state.getLeaderTimeMicros());
         }
         state.setSchema(newSchema);
+        recorder.getImages().replaceLogs(oldSchema.listImageLogIds(), newSchema.listImageLogIds());
+        recorder.getStreams().recordTruncations(oldSchema, newSchema);
         for (int tableId : oldSchema.listSchemaTableIds()) {
             BaseTable table = state.getSchema().findBaseTable(tableId);
             int oldDroppedCount =

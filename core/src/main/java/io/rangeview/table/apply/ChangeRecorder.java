@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
@@ -12,6 +13,7 @@ import io.rangeview.table.edit.MemoryCosts;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.edit.RowEditor;
+import io.rangeview.table.image.ImageAppender;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
@@ -23,6 +25,7 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.table.stream.StreamRecorder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,14 +40,26 @@ final class ChangeRecorder {
     private final RangeLayout layout;
     private final RowBuffer buffer;
     private final DeltaCollector deltas;
+    private final ImageAppender images;
+    private final StreamRecorder streams;
     private long index;
     private List<RowChange> rowChanges = new ArrayList<>(0);
 
     /** The change of one record, which is charged to the {@link ApplyBudget} and not stored yet. */
     private record PreparedChange(
-            RowMutation mutation, RowChange rowChange, long oldCleanupSeconds, long newCleanupSeconds) {}
+            RowMutation mutation,
+            RowChange rowChange,
+            long oldCleanupSeconds,
+            long newCleanupSeconds,
+            StreamRecorder.@Nullable RowEdit streamEdit) {
+        PreparedChange withStreamEdit(StreamRecorder.@Nullable RowEdit edit) {
+            return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, edit);
+        }
+    }
 
-    ChangeRecorder(RangeState state, RowBuffer buffer) {
+    ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images) {
+        this.images = images;
+        this.streams = new StreamRecorder(buffer, images);
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
@@ -64,8 +79,16 @@ final class ChangeRecorder {
      * @throws RequestException if the write exceeds a limit; nothing is recorded then
      */
     void recordPartition(PartitionEditor partition) {
+        recordPartition(partition, true);
+    }
+
+    /** @param mayChangeValues as in {@link StreamRecorder#prepareEdit} */
+    void recordPartition(PartitionEditor partition, boolean mayChangeValues) {
         try {
-            for (PreparedChange change : prepareChanges(partition)) {
+            for (PreparedChange change : prepareChanges(partition, mayChangeValues)) {
+                if (change.streamEdit() != null) {
+                    streams.recordEdit(change.streamEdit());
+                }
                 recordMutation(change.mutation(), change.rowChange());
                 recordExpiry(change.mutation().key(), change.oldCleanupSeconds(), change.newCleanupSeconds());
             }
@@ -79,13 +102,13 @@ final class ChangeRecorder {
     /** Records nothing, and throws what {@link #recordPartition} would. */
     void checkPartition(PartitionEditor partition) {
         try {
-            prepareChanges(partition);
+            prepareChanges(partition, true);
         } finally {
             deltas.rollBackDeltas();
         }
     }
 
-    private List<PreparedChange> prepareChanges(PartitionEditor partition) {
+    private List<PreparedChange> prepareChanges(PartitionEditor partition, boolean mayChangeValues) {
         List<PreparedChange> changes = new ArrayList<>(1);
         byte[] oldHeaderRecord = partition.getOldHeaderRecord();
         byte[] headerRecord = partition.encodeHeader();
@@ -94,7 +117,7 @@ final class ChangeRecorder {
             changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of(), Map.of()), 0, 0));
         }
         buffer.getBudget().releaseWriteBytes();
-        partition.drainRows(row -> prepareRow(row, partition, changes));
+        partition.drainRows(row -> prepareRow(row, partition, mayChangeValues, changes));
         return changes;
     }
 
@@ -106,7 +129,7 @@ final class ChangeRecorder {
             byteCount += indexChangeCount * MemoryCosts.estimateLoggedKey(mutation.key());
         }
         buffer.getBudget().chargeBytes(byteCount);
-        return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds);
+        return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, null);
     }
 
     /** Replaces a record that has no cells, and so no view rows. Null stands for no record. */
@@ -122,6 +145,14 @@ final class ChangeRecorder {
         recordExpiry(row.key(), BaseRow.decode(oldRecord).getCleanupSeconds(), newRow.getCleanupSeconds());
     }
 
+    ImageAppender getImages() {
+        return images;
+    }
+
+    StreamRecorder getStreams() {
+        return streams;
+    }
+
     List<ViewDelta> getDeltas() {
         return deltas.getDeltas();
     }
@@ -130,7 +161,8 @@ final class ChangeRecorder {
         return deltas.getByteCount();
     }
 
-    private void prepareRow(RowEditor editor, PartitionEditor partition, List<PreparedChange> changes) {
+    private void prepareRow(
+            RowEditor editor, PartitionEditor partition, boolean mayChangeValues, List<PreparedChange> changes) {
         List<ViewFunction> views = partition.getViews();
         BaseRow oldRow = editor.getOldRow();
         BaseRow newRow = editor.buildRow();
@@ -171,7 +203,12 @@ final class ChangeRecorder {
                 RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
         RowChange rowChange =
                 createRowChange(mutation, editor.getOldRecord(), segmentChanges, keyLimiter.getOldKeyValues());
-        changes.add(prepareChange(mutation, rowChange, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds()));
+        PreparedChange change =
+                prepareChange(mutation, rowChange, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
+        changes.add(
+                partition.getTable().getStreamId() == ChangeStreams.NO_STREAM
+                        ? change
+                        : change.withStreamEdit(streams.prepareEdit(partition, editor, mutation, mayChangeValues)));
     }
 
     private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {

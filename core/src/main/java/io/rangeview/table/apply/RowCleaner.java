@@ -130,7 +130,7 @@ final class RowCleaner {
             PartitionEditor partition = new PartitionEditor(buffer, table, RowKeys.getPartitionPrefix(key), nowMicros);
             rowCount++;
             byteCount += partition.refreshRecord(key);
-            recorder.recordPartition(partition);
+            recorder.recordPartition(partition, false);
         }
     }
 }

@@ -22,6 +22,7 @@ import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.table.stream.StreamRecorder;
 import io.rangeview.table.transaction.Intent;
 import io.rangeview.table.transaction.Intent.Stage;
 import io.rangeview.table.transaction.IntentTable;
@@ -308,7 +309,10 @@ final class TransactionApplier {
                 null,
                 0,
                 position);
+        StreamRecorder streams = context.recorder().getStreams();
+        streams.setTransaction(requireNonNull(part.partId()).transactionId());
         WriteOutcome outcome = writes.storeResult(command, decideStoredWrite(command));
+        streams.setTransaction(null);
         if (outcome == null) {
             intents.updateIntent(part, new Intent.Status(Stage.DELETING, position, null));
         } else {

@@ -4,6 +4,7 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
+import io.rangeview.request.transaction.PartId;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.AttemptMark;
@@ -21,6 +22,7 @@ import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.order.AttemptCheck;
 import io.rangeview.table.order.ResendCheck;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.table.transaction.Intent;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +142,13 @@ final class WriteApplier {
                 PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), buffer, table));
         RequestException failure = pending.applyStep(partition);
         context.rowDependentIds().add(pending.id());
+        Intent part = pending.id().isIntent()
+                ? state.getIntents().findIntent(pending.id().sequence())
+                : null;
+        PartId partId = part == null ? null : part.partId();
+        recorder.getStreams().setTransaction(partId == null ? null : partId.transactionId());
         recorder.recordPartition(partition);
+        recorder.getStreams().setTransaction(null);
         return finishStep(pending.id(), partition.getUnfinishedDeletes()) == null
                 ? null
                 : new WriteOutcome(pending.id(), failure);

@@ -190,7 +190,7 @@ final class WriteStages {
         if (context.faults().consumeSkippedWrite()) {
             return new WriteResult.Skipped(recentWrite);
         }
-        context.recorder().recordPartition(partition);
+        context.recorder().recordPartition(partition, !isPossibleResend);
         return new WriteResult.Edited(partition.getUnfinishedDeletes(), recentWrite);
     }
 

@@ -211,6 +211,15 @@ public final class PartitionEditor {
         return (long) key.length + (oldHeaderRecord == null ? 0 : oldHeaderRecord.length);
     }
 
+    public BaseTable getTable() {
+        return table;
+    }
+
+    /** Returns the time by which the values of the opened rows have expired. */
+    public long getLeaderTimeMicros() {
+        return leaderTimeMicros;
+    }
+
     public List<ViewFunction> getViews() {
         return table.getViews();
     }

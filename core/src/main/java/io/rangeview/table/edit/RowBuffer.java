@@ -47,7 +47,7 @@ public final class RowBuffer {
     }
 
     /** Returns the value of a live cell of the record that {@link #getRecord} returns. */
-    byte[] loadValue(byte[] rowKey, Cell cell) {
+    public byte[] loadValue(byte[] rowKey, Cell cell) {
         byte[] value = largeValues.getOrDefault(rowKey, Map.of()).get(cell.columnId());
         lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, rowKey);
         return value == null ? LargeCells.loadValue(store, lastCellKeys, cell) : value;

@@ -18,8 +18,10 @@ public final class BaseTable {
     private final int droppedColumnCount;
     private final long planVersion;
     private final long nameHash;
+    private final int streamId;
 
-    BaseTable(Table table, long planVersion, List<ViewFunction> views) {
+    BaseTable(Table table, long planVersion, List<ViewFunction> views, int streamId) {
+        this.streamId = streamId;
         this.planVersion = planVersion;
         this.table = table;
         this.views = views;
@@ -46,6 +48,11 @@ public final class BaseTable {
     /** Returns the hash of the qualified name. */
     public long getNameHash() {
         return nameHash;
+    }
+
+    /** Returns the id of the table's change stream, or {@link io.rangeview.schema.ChangeStreams#NO_STREAM}. */
+    public int getStreamId() {
+        return streamId;
     }
 
     public long getPlanVersion() {

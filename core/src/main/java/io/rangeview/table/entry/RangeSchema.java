@@ -3,6 +3,7 @@ package io.rangeview.table.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.DecodingException;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.internal.InternalTables;
@@ -19,6 +20,7 @@ public final class RangeSchema {
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
     private final List<Integer> baseTableIds;
+    private final List<BaseTable> streamTables;
 
     /** Computed at the first use. Threads that race compute equal bytes. */
     private volatile byte @Nullable [] encodedSchema;
@@ -39,10 +41,19 @@ public final class RangeSchema {
         for (Table table : schema.tables()) {
             if (!table.isView()) {
                 baseTablesById.put(
-                        table.id(), new BaseTable(table, schema.getPlanVersion(table.id()), getViewsOf(table.id())));
+                        table.id(),
+                        new BaseTable(
+                                table,
+                                schema.getPlanVersion(table.id()),
+                                getViewsOf(table.id()),
+                                ChangeStreams.getStreamId(schema, table)));
             }
         }
         this.baseTableIds = List.copyOf(computeBaseTableIds());
+        this.streamTables = listSchemaTableIds().stream()
+                .map(tableId -> requireNonNull(findBaseTable(tableId)))
+                .filter(table -> table.getStreamId() != ChangeStreams.NO_STREAM)
+                .toList();
     }
 
     public static RangeSchema decodeSchema(byte[] encodedSchema) {
@@ -89,6 +100,28 @@ public final class RangeSchema {
         tableIds.add(InternalTables.BATCH_LOG_ID);
         listSchemaTableIds().forEach(tableId -> tableIds.add(InternalTables.getExpiryIndexId(tableId)));
         return tableIds;
+    }
+
+    /** Returns the tables that have a change stream. */
+    public List<BaseTable> listStreamTables() {
+        return streamTables;
+    }
+
+    public @Nullable BaseTable findStreamTable(int streamId) {
+        return streamTables.stream()
+                .filter(table -> table.getStreamId() == streamId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the ids of the image logs that a range with this schema keeps. */
+    public List<Integer> listImageLogIds() {
+        List<Integer> logIds = new ArrayList<>();
+        for (BaseTable table : streamTables) {
+            logIds.add(ChangeStreams.getChangeLogId(table.getStreamId()));
+            logIds.add(ChangeStreams.getRemovalLogId(table.getStreamId()));
+        }
+        return logIds;
     }
 
     public @Nullable BaseTable findBaseTable(int tableId) {

@@ -133,7 +133,7 @@ public final class ReadThrottle {
         }
 
         /** Lets the result grow to {@code byteCount}. It may exceed the limit while no other read has a reservation. */
-        private void reserveResultBytes(long byteCount) {
+        public void reserveResultBytes(long byteCount) {
             long addedBytes = PEAK_BYTES_PER_RESULT_BYTE * byteCount - reservedBytes;
             if (byteCount <= UNRESERVED_RESULT_BYTES || addedBytes <= 0) {
                 return;
@@ -279,5 +279,10 @@ public final class ReadThrottle {
         }
         lastPartitionReadNanos = runtime.getNowNanos();
         return new Read(partitionQueue, deadlineNanos, refusalCallback);
+    }
+
+    /** As {@link #createRead}, for a read that queues with the scans. */
+    public Read createScanRead(long deadlineNanos, Consumer<Reply> refusalCallback) {
+        return new Read(scanQueue, deadlineNanos, refusalCallback);
     }
 }

@@ -100,7 +100,7 @@ public final class ChainVerifier {
         return detector.isOnlyVoter() || detector.getPeerDamage().isTableIntact(tableId);
     }
 
-    long getVerifiedIndex() {
+    public long getVerifiedIndex() {
         return detector.getVerifiedIndex();
     }
 

@@ -17,6 +17,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.drift.ApplyFailures;
 import io.rangeview.table.drift.DriftMarks;
 import io.rangeview.table.drift.StaleCheckpoint;
+import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.state.DigestRebuilder;
 import io.rangeview.table.state.RangeState;
@@ -83,6 +84,7 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
                     && (stored.state() == null || !stored.driftedTableIds().isEmpty())) {
                 skipAppliedEntries(state);
                 new DigestRebuilder(store, state).rebuildDigests();
+                restartImageLogs(state);
             }
             state = startEpoch(state);
         }
@@ -121,6 +123,17 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
                             ? raftLog.getGroup(keyspace.range()).lastIndex()
                             : stale.appliedIndex());
         }
+    }
+
+    /** The images of a damaged or drifted replica do not lead to its rows. */
+    private void restartImageLogs(RangeState state) {
+        WriteSet writes = new WriteSet();
+        for (int logId : state.getSchema().listImageLogIds()) {
+            ImageLog log = new ImageLog(store, keyspace, logId);
+            log.deleteLog(writes);
+            log.startAfterEntry(state.getPosition().index(), writes);
+        }
+        store.write(writes);
     }
 
     private void storeCheckpoint(RangeState state) {

@@ -16,13 +16,16 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RangeKeyspace.StateRecord;
 import io.rangeview.table.drift.StaleCheckpoint;
+import io.rangeview.table.image.ImageKeys;
+import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.state.RangeState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log after its last damaged
+ * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log and each image log after its last damaged
  * record. A range that has lost rows gets a restore marker. One that has lost a record after its checkpoint also gets a
  * {@link StaleCheckpoint}. It blocks on the disk.
  */
@@ -141,6 +144,15 @@ public final class RangeSalvage {
         for (int tableId : state.getSchema().listBaseTableIds()) {
             for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
                 copyRecords(family, keyspace.getRowKeys(tableId));
+            }
+        }
+        for (int logId : state.getSchema().listImageLogIds()) {
+            KeyRange keys = ImageKeys.getKeys(keyspace, logId, ImagePosition.MIN);
+            long previousRecordCount = copiedRecordCount;
+            copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false));
+            if (copiedRecordCount == previousRecordCount) {
+                new ImageLog(source, keyspace, logId)
+                        .startAfterEntry(state.getPosition().index(), writes);
             }
         }
         if (!isIntact) {

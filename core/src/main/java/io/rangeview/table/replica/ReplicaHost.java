@@ -53,6 +53,7 @@ public final class ReplicaHost {
     private final ReplicaObserver observer;
     private final SchemaCache schemaCache = new SchemaCache();
     private final StoreFlusher flusher;
+    private final ImageLogTrimmer imageLogTrimmer;
     private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
     private final IdleCheckpointer checkpointer;
@@ -89,6 +90,7 @@ public final class ReplicaHost {
         this.raftHost = raftHost;
         this.witnesses = new WitnessHost(environment.runtime().nodeId(), raftHost);
         this.observer = observer;
+        this.imageLogTrimmer = new ImageLogTrimmer(environment.runtime(), environment.disk());
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
         this.applyScheduler = new ApplyScheduler(
@@ -199,6 +201,15 @@ public final class ReplicaHost {
                     .getChangeLogTrimmer()
                     .trimChangeLog(replica, retention, limitBytes / members.size(), keepsPinnedRecords);
         }
+    }
+
+    /** See {@link ImageLogTrimmer}. */
+    public void trimImageLogs(long maxBytes) {
+        imageLogTrimmer.trimLogs(listReplicas(), maxBytes);
+    }
+
+    public long getImageLogBytes() {
+        return imageLogTrimmer.getRetainedBytes();
     }
 
     BaseReplica createReplica(RangeMember member, RangeState state) {

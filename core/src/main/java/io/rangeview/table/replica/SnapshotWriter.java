@@ -22,6 +22,7 @@ import io.rangeview.table.snapshot.SnapshotBase;
 import io.rangeview.table.snapshot.SnapshotChunk;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.transport.transfer.ChunkSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -284,6 +285,9 @@ final class SnapshotWriter {
             writes.addAll(StoredRange.planTableDeletion(store, keyspace, tableId -> !keptTableIds.contains(tableId)));
         }
         boolean keepsChangeLog = chunk.mode() == SnapshotChunk.Mode.INCREMENTAL;
+        if (!keepsChangeLog) {
+            StoredRange.deleteImageLogs(store, keyspace, List.of(), writes);
+        }
         StoredRange.deleteState(keyspace, keepsChangeLog ? marker.position().index() + 1 : 0, writes);
         marker.writeRestoreMarker(keyspace, writes);
     }
@@ -312,6 +316,7 @@ final class SnapshotWriter {
 
     private static void addRecords(RangeKeyspace keyspace, SnapshotChunk chunk, WriteSet writes) {
         chunk.rows().forEach(row -> row.addTo(writes));
+        chunk.imageRecords().forEach(record -> writes.put(Family.CHANGE_LOG, record.key(), record.value()));
         for (byte[] record : chunk.changeLogRecords()) {
             long lastIndex = ChangeLogRecord.decode(record).getLastIndex();
             writes.put(Family.CHANGE_LOG, keyspace.getChangeLogKey(lastIndex), record);
@@ -323,6 +328,7 @@ final class SnapshotWriter {
         Schema schema = state.getSchema().getSchema();
         writes.addAll(
                 StoredRange.planTableDeletion(store, keyspace, tableId -> !InternalTables.isStored(tableId, schema)));
+        StoredRange.deleteImageLogs(store, keyspace, state.getSchema().listImageLogIds(), writes);
         writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER));
         writes.delete(Family.STATE, getProgressKey(keyspace));
         deleteStagedChunks(store, keyspace, writes);

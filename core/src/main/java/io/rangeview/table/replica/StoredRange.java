@@ -10,8 +10,11 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.drift.DriftMarks;
+import io.rangeview.table.image.ImageKeys;
+import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.state.RangeState;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,7 @@ record StoredRange(
     static WriteSet planDeletion(StoreReader store, RangeKeyspace keyspace) {
         WriteSet writes = planTableDeletion(store, keyspace, _ -> true);
         deleteState(keyspace, 0, writes);
+        deleteImageLogs(store, keyspace, List.of(), writes);
         SnapshotWriter.deleteStagedChunks(store, keyspace, writes);
         return writes;
     }
@@ -69,6 +73,15 @@ record StoredRange(
             }
         }
         return writes;
+    }
+
+    /** Adds the deletion of the stored image logs, except {@code keptLogIds}. It blocks on the disk. */
+    static void deleteImageLogs(StoreReader store, RangeKeyspace keyspace, List<Integer> keptLogIds, WriteSet writes) {
+        for (int logId : ImageKeys.listStoredLogIds(store, keyspace)) {
+            if (!keptLogIds.contains(logId)) {
+                new ImageLog(store, keyspace, logId).deleteLog(writes);
+            }
+        }
     }
 
     /** Adds the deletion of the state records that a snapshot replaces, and of the change log from {@code firstIndex} on. */

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,20 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
             cells.add(readCell(reader, Stamp.NONE));
         }
         return new CellSection(isStatic(header), expiry, cells);
+    }
+
+    /** Returns the section at the start of {@code record}, which is null for no row. */
+    public static byte[] copySection(byte @Nullable [] record) {
+        if (record == null) {
+            return new byte[1];
+        }
+        ByteReader reader = new ByteReader(record);
+        int header = reader.readVarInt();
+        skipExpiry(header, reader);
+        for (int index = 0; index < getCellCount(header); index++) {
+            skipCell(reader);
+        }
+        return Arrays.copyOf(record, reader.getPosition());
     }
 
     /** Returns the live cells of the section at {@code reader}. */

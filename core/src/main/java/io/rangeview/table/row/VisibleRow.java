@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Values;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.MutableInteger;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,15 @@ public final class VisibleRow {
             checkIsCertain(storedExpiry.getRowExpirySeconds());
         }
         return !row.cells().isEmpty();
+    }
+
+    /** Returns the cells of a live row, expired ones included. */
+    public List<Cell> getStoredCells() {
+        return row.cells();
+    }
+
+    public boolean hasExpiry() {
+        return storedExpiry != null;
     }
 
     /** Requires that the column has the same value at every time that may be the true one. */

@@ -11,6 +11,8 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.entry.SchemaCache;
+import io.rangeview.table.image.ImageKeys;
+import io.rangeview.table.image.ImageRecordScan;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
@@ -34,6 +36,7 @@ public final class RangeScan implements AutoCloseable {
     private final StoreSnapshot snapshot;
     private final RangeState state;
     private final ArrayDeque<Integer> remainingTableIds;
+    private final ImageRecordScan uncheckedImages;
     private @Nullable RowScanner rows;
     private byte[] startKey = new byte[0];
     private Set<Integer> damagedTableIds = Set.of();
@@ -52,6 +55,7 @@ public final class RangeScan implements AutoCloseable {
         this.snapshot = snapshot;
         this.state = state;
         this.remainingTableIds = new ArrayDeque<>(state.getSchema().listBaseTableIds());
+        this.uncheckedImages = scanImages(0);
     }
 
     /** Opens a scan, unless the store holds no complete state of the range. It blocks on the disk. */
@@ -75,7 +79,7 @@ public final class RangeScan implements AutoCloseable {
                 Family.LARGE_CELLS,
                 rowKeys,
                 Family.CHANGE_LOG,
-                List.of(keyspace.getChangeLogKeys(0))));
+                List.of(keyspace.getChangeLogKeys(0), ImageKeys.getKeysOfAllLogs(keyspace))));
         return Optional.of(new RangeScan(snapshot, state));
     }
 
@@ -127,9 +131,13 @@ public final class RangeScan implements AutoCloseable {
         return false;
     }
 
-    /** Reads about {@code maxBytes} more of the change log, so that the store checks them, and returns whether more remain. */
+    /** Reads about {@code maxBytes} more of the change log and the image logs, so that the store checks them, and returns whether more remain. */
     public boolean scanChangeLog(long maxBytes) {
         long endBytes = scannedBytes + maxBytes;
+        if (uncheckedImages.hasRemainingRecords()) {
+            scannedBytes += uncheckedImages.scanChunk(maxBytes, _ -> {});
+            return true;
+        }
         try (StoreIterator records = getChangeLog().openIterator(nextChangeLogIndex, false)) {
             while (records.next()) {
                 scannedBytes += records.getValue().length;
@@ -181,6 +189,12 @@ public final class RangeScan implements AutoCloseable {
 
     public StoreReader getSnapshot() {
         return snapshot;
+    }
+
+    /** Starts to read the images of the entries after {@code afterIndex}. */
+    ImageRecordScan scanImages(long afterIndex) {
+        return new ImageRecordScan(
+                snapshot, state.getKeyspace(), state.getSchema().listImageLogIds(), afterIndex);
     }
 
     public ChangeLog getChangeLog() {

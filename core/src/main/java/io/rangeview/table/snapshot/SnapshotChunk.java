@@ -3,13 +3,14 @@ package io.rangeview.table.snapshot;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.image.StoredImageRecord;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.state.RangeState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Part of a base range. A transfer has the rows that the receiver lacks, then the change log, then the changed rows among
+ * Part of a base range. A transfer has the rows that the receiver lacks, then the image logs and the change log, then the changed rows among
  * those that it has. The last chunk, and no other, has the range's state: a {@code checkpoint} and a {@code encodedSchema}.
  *
  * @param progress what a receiver holds that has installed the chunks up to this one; null in an incremental or damaged transfer
@@ -18,6 +19,7 @@ public record SnapshotChunk(
         Mode mode,
         List<RowMutation> rows,
         List<byte[]> changeLogRecords,
+        List<StoredImageRecord> imageRecords,
         byte @Nullable [] checkpoint,
         byte @Nullable [] encodedSchema,
         @Nullable SnapshotBase progress)
@@ -28,6 +30,9 @@ public record SnapshotChunk(
     private static final int FORMAT_ONE_TAG = 2;
 
     private static final int FORMAT_TWO_TAG = 3;
+
+    /** Adds the image records. */
+    private static final int FORMAT_THREE_TAG = 4;
 
     /** What the transfer leaves of the receiver's range. It is the same in all its chunks. */
     public enum Mode {
@@ -43,7 +48,10 @@ public record SnapshotChunk(
 
     public long countBytes() {
         return rows.stream().mapToLong(RowMutation::getByteCount).sum()
-                + changeLogRecords.stream().mapToLong(record -> record.length).sum();
+                + changeLogRecords.stream().mapToLong(record -> record.length).sum()
+                + imageRecords.stream()
+                        .mapToLong(record -> record.value().length)
+                        .sum();
     }
 
     public boolean isLast() {
@@ -51,7 +59,7 @@ public record SnapshotChunk(
     }
 
     public boolean isEmpty() {
-        return rows.isEmpty() && changeLogRecords.isEmpty() && checkpoint == null;
+        return rows.isEmpty() && changeLogRecords.isEmpty() && imageRecords.isEmpty() && checkpoint == null;
     }
 
     /** Returns the state in the last chunk, or null. */
@@ -63,13 +71,14 @@ public record SnapshotChunk(
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(FORMAT_TWO_TAG).writeEnum(mode).writeList(rows, RowMutation::writeTo);
+        writer.writeByte(FORMAT_THREE_TAG).writeEnum(mode).writeList(rows, RowMutation::writeTo);
         writer.writeList(changeLogRecords, (record, output) -> output.writeBytes(record));
+        writer.writeList(imageRecords, StoredImageRecord::writeTo);
         writer.writeNullableBytes(checkpoint).writeNullableBytes(encodedSchema);
         SnapshotBase.writeNullable(progress, writer);
     }
 
-    /** Also reads format 1, because a node may have stopped while it installed staged chunks. */
+    /** Also reads the formats 1 and 2, because a node may have stopped while it installed staged chunks. */
     public static SnapshotChunk readFrom(ByteReader reader) {
         return readAfterTag(reader.readByte(), reader);
     }
@@ -80,6 +89,7 @@ public record SnapshotChunk(
                 isFormatOne ? readFormatOneHeader(reader) : reader.readEnum(MODES),
                 reader.readList(RowMutation::readFrom),
                 reader.readList(ByteReader::readBytes),
+                tag <= FORMAT_TWO_TAG ? List.of() : reader.readList(StoredImageRecord::readFrom),
                 reader.readNullableBytes(),
                 reader.readNullableBytes(),
                 isFormatOne ? null : SnapshotBase.readNullable(reader));

@@ -7,6 +7,8 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.image.ImageRecordScan;
+import io.rangeview.table.image.StoredImageRecord;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
@@ -38,6 +40,7 @@ public final class SnapshotChunker {
 
     private final SnapshotChunk.Mode mode;
     private final Set<Integer> keptTableIds;
+    private final ImageRecordScan images;
 
     /** The unsent rows of the base that the change log records sent so far name, and their changed large cells. */
     private final NavigableMap<byte[], ColumnMask> changedRows = new TreeMap<>(Arrays::compareUnsigned);
@@ -92,6 +95,7 @@ public final class SnapshotChunker {
         }
         scan.rewind(keptTableIds);
         scan.tolerateDamage(damagedTableIds);
+        images = scan.scanImages(Math.max(0, nextChangeLogIndex - 1));
         stage = request.isCheckedFirst() ? Stage.CHECKING : startSending();
     }
 
@@ -102,11 +106,14 @@ public final class SnapshotChunker {
     public SnapshotChunk readChunk() {
         List<RowMutation> rows = new ArrayList<>();
         List<byte[]> records = new ArrayList<>();
+        List<StoredImageRecord> imageRecords = new ArrayList<>();
         switch (stage) {
             case CHECKING -> checkRows();
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
-                if (changedRowBytes > maxChangedRowBytes && pendingCheck != null) {
+                if (images.hasRemainingRecords()) {
+                    images.scanChunk(chunkBytes, imageRecords::add);
+                } else if (changedRowBytes > maxChangedRowBytes && pendingCheck != null) {
                     pendingCheck = pendingCheck.checkChunk(CHECKED_BYTES_PER_CHUNK) ? pendingCheck : null;
                 } else if (changedRowBytes > maxChangedRowBytes) {
                     readChangedRows(rows);
@@ -119,7 +126,7 @@ public final class SnapshotChunker {
         boolean isLast = stage == Stage.LAST_CHANGED_ROWS && changedRows.isEmpty();
         byte[] checkpoint = isLast ? scan.getState().encodeCheckpoint() : null;
         byte[] encodedSchema = isLast ? scan.getState().encodeSchema() : null;
-        return new SnapshotChunk(mode, rows, records, checkpoint, encodedSchema, getProgress());
+        return new SnapshotChunk(mode, rows, records, imageRecords, checkpoint, encodedSchema, getProgress());
     }
 
     private static boolean isContinuable(RangeScan scan, @Nullable SnapshotBase base) {

@@ -26,11 +26,13 @@ import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.entry.SchemaCache;
+import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class RangeState {
     private final IntentTable intents = new IntentTable();
     private final BatchDecisions batchDecisions = new BatchDecisions();
     private final RowBounds rowBounds = new RowBounds();
+    private final Int2ObjectHashMap<ImageLog.Boundary> imageLogEnds = new Int2ObjectHashMap<>();
 
     private SessionTable sessions = new SessionTable();
     private PendingWork pendingWork = new PendingWork();
@@ -236,6 +239,11 @@ public final class RangeState {
     /** Returns temporary space for the thread that applies entries. */
     public ScratchBuffer getScratch() {
         return scratch;
+    }
+
+    /** Returns the cached ends of the image logs, by log id. They are not part of the checkpoint. */
+    public Int2ObjectHashMap<ImageLog.Boundary> getImageLogEnds() {
+        return imageLogEnds;
     }
 
     public SchemaCache getSchemaCache() {

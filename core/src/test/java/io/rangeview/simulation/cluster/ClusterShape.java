@@ -43,6 +43,7 @@ public record ClusterShape(
                 defaults.requestTimeout(),
                 changeLogRetention,
                 defaults.changeLogMaxBytes(),
+                defaults.imageLogMaxBytes(),
                 MemoryAccounts.computeShardBytes(queueBytes));
         return new ClusterShape(
                 identity,

@@ -48,6 +48,7 @@ final class ClusterSimulation {
     private final Clients clients;
     private final PagingClient pagingClient;
     private final @Nullable LedgerClients ledgerClients;
+    private final @Nullable StreamClients streamClients;
     private final @Nullable TransactionClients transactionClients;
     private final @Nullable IndexClients indexClients;
 
@@ -75,6 +76,7 @@ final class ClusterSimulation {
         this.transactionClients = workload == Workload.TRANSACTIONS ? new TransactionClients(cluster, clients) : null;
         this.indexClients =
                 workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
+        this.streamClients = workload == Workload.STREAM ? new StreamClients(cluster, clients) : null;
     }
 
     /** Runs to the end, or throws an {@link AssertionError} whose message starts with the command that replays it. */
@@ -112,6 +114,10 @@ final class ClusterSimulation {
         Operator operator = new Operator(cluster);
         operator.createTable();
         waitForTables(1);
+        if (streamClients != null) {
+            startStream(operator, streamClients);
+            return;
+        }
         clients.start();
         pagingClient.start();
         simulator.runFor(Duration.ofSeconds(2));
@@ -132,6 +138,16 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             indexClients.start();
         }
+    }
+
+    private void startStream(Operator operator, StreamClients stream) {
+        operator.createPermanentViews();
+        waitForTables(Operator.PERMANENT_TABLE_IDS.size());
+        operator.changeSchema(StreamClients::enableStream);
+        waitUntilSolved("schema change", START_TIMEOUT, () -> stream.isStreamEnabled() ? null : "no stream exists");
+        stream.start();
+        clients.start();
+        pagingClient.start();
     }
 
     private void runFaults() {
@@ -167,6 +183,9 @@ final class ClusterSimulation {
     private void checkConvergence() {
         clients.stop();
         pagingClient.stop();
+        if (streamClients != null) {
+            streamClients.stop();
+        }
         if (ledgerClients != null) {
             ledgerClients.stop();
         }
@@ -196,6 +215,9 @@ final class ClusterSimulation {
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);
         StoredRows.checkChangeLogsAreComplete(cluster);
+        if (streamClients != null) {
+            streamClients.checkStreams();
+        }
         checkGarbageCollection();
         MemoryChecker.checkAccountsReturnToZero(cluster, RECOVERY_TIMEOUT);
         if (transactionClients != null && scenario != Scenario.OVERRIDE) {

@@ -71,6 +71,16 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKeys("created_index", "index_lookup");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "DRIFT", "MIXED"})
+    void rebuildsTheTableFromItsChangeStream(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.STREAM, scenario.ordinal());
+
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKey("stream_change");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

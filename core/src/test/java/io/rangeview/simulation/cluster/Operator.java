@@ -72,7 +72,7 @@ final class Operator {
         boolean isDropPreferred = simulator.drawBoolean(0.25);
         changeSchema(schema -> {
             List<Table> tables = new ArrayList<>(schema.getViewsOf(Shipments.TABLE.id()));
-            tables.addFirst(Shipments.TABLE);
+            tables.addFirst(schema.findTable(Shipments.TABLE.id()));
             schema.tables().stream()
                     .filter(table -> !table.keyspace().equals(Shipments.KEYSPACE))
                     .forEach(tables::add);

@@ -10,6 +10,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
+import io.rangeview.table.image.ImageKeys;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.stream.FeedPosition;
@@ -62,7 +63,9 @@ public final class ProofChecker {
             return;
         }
         for (WriteSet.Operation operation : writes.getOperations()) {
-            if (operation instanceof WriteSet.Put put && put.family() == Family.CHANGE_LOG) {
+            if (operation instanceof WriteSet.Put put
+                    && put.family() == Family.CHANGE_LOG
+                    && !ImageKeys.isImageKey(put.key())) {
                 int baseRange = layout.getRange(new ByteReader(put.key()).readLong() ^ Long.MIN_VALUE);
                 markIfOverridden(machine.getMetadata(), baseRange);
                 recordChanges(baseRange, ChangeLogRecord.decode(put.value()));

@@ -5,6 +5,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.image.ImageKeys;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,9 @@ public final class RangeDrift {
             return;
         }
         for (WriteSet.Operation operation : writes.getOperations()) {
-            if (operation instanceof WriteSet.Put put && put.family() == Family.CHANGE_LOG) {
+            if (operation instanceof WriteSet.Put put
+                    && put.family() == Family.CHANGE_LOG
+                    && !ImageKeys.isImageKey(put.key())) {
                 int range = layout.getRange(new ByteReader(put.key()).readLong() ^ Long.MIN_VALUE);
                 compareChains(range, ChangeLogRecord.decode(put.value()), machine.isSkipInjected());
             }

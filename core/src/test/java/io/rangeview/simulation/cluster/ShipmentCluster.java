@@ -102,6 +102,7 @@ public final class ShipmentCluster {
                 defaults.requestTimeout(),
                 changeLogRetention,
                 defaults.changeLogMaxBytes(),
+                defaults.imageLogMaxBytes(),
                 MemoryAccounts.computeShardBytes(queueBytes));
     }
 

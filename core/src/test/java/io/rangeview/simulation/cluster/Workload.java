@@ -9,5 +9,7 @@ enum Workload {
     /** The same, and the {@link TransactionClients}. */
     TRANSACTIONS,
     /** The same, and the {@link IndexClients}. */
-    INDEXES
+    INDEXES,
+    /** The same, and the {@link StreamClients}. */
+    STREAM
 }

@@ -83,6 +83,10 @@ public final class ModelWrite {
         return kind;
     }
 
+    boolean isOrderedById() {
+        return isOrderedById;
+    }
+
     boolean hasLargeValue() {
         return hasLargeValue;
     }

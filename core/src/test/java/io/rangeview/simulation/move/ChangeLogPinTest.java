@@ -65,7 +65,11 @@ final class ChangeLogPinTest {
     private static long measureChangeLogOfSlowBuild(DiskUsage diskUsage) {
         NodeOptions defaults = NodeOptions.DEFAULT;
         var options = new NodeOptions(
-                defaults.requestTimeout(), Duration.ofSeconds(2), MAX_LOG_BYTES, defaults.memoryBytesPerShard());
+                defaults.requestTimeout(),
+                Duration.ofSeconds(2),
+                MAX_LOG_BYTES,
+                defaults.imageLogMaxBytes(),
+                defaults.memoryBytesPerShard());
         var cluster = new ShipmentCluster(
                 1,
                 new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),

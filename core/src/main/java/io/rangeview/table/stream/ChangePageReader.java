@@ -1,0 +1,219 @@
+package io.rangeview.table.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.stream.ChangeCursor;
+import io.rangeview.request.stream.ChangeHeader;
+import io.rangeview.request.stream.ChangeOperation;
+import io.rangeview.request.stream.ChangeRequest;
+import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.image.Image;
+import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.image.ImagePosition;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.ValueLoader;
+import io.rangeview.table.row.VisibleRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the result of one {@link ChangeRequest} from a store snapshot. It blocks on the disk. */
+public final class ChangePageReader {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int ESTIMATED_HEADER_BYTES = 128;
+
+    private final ChangeRequest request;
+    private final Table table;
+    private final List<Column> keyColumns;
+    private final int epoch;
+    private final ImageLog log;
+    private final LargeValueResolver largeValues;
+    private final ValueLoader loader;
+    private final BitSet selectedColumnIds = new BitSet();
+    private final List<Change> changes = new ArrayList<>();
+    private long imageBytes;
+    private long resultBytes;
+
+    private record Change(Image source, ChangeImage image, VisibleRow oldRow, VisibleRow newRow) {}
+
+    /** @param epoch the range's */
+    public ChangePageReader(
+            StoreReader snapshot, RangeKeyspace keyspace, int epoch, Table table, ChangeRequest request) {
+        this.request = request;
+        this.table = table;
+        this.keyColumns = table.getPrimaryKey();
+        this.epoch = epoch;
+        int streamId = request.cursor().streamId();
+        this.log = new ImageLog(snapshot, keyspace, ChangeStreams.getChangeLogId(streamId));
+        this.largeValues =
+                new LargeValueResolver(log, new ImageLog(snapshot, keyspace, ChangeStreams.getRemovalLogId(streamId)));
+        this.loader = cell -> requireNonNull(largeValues.findValue(cell));
+        request.valueColumnIds().forEach(selectedColumnIds::set);
+        keyColumns.forEach(column -> selectedColumnIds.set(column.id()));
+    }
+
+    /**
+     * Returns the changes up to the entry at {@code lastIndex}, or none if this replica no longer has the first of them. Call it once.
+     *
+     * @param memoryReserver gets the size of the result before its large values are loaded
+     */
+    public Optional<ReadResult> readPage(long lastIndex, LongConsumer memoryReserver) {
+        ImagePosition endPosition = ImagePosition.afterEntry(lastIndex);
+        ImagePosition startPosition = findStartPosition(endPosition);
+        if (startPosition == null
+                || (endPosition.isAfter(startPosition)
+                        && !log.visitImages(startPosition, lastIndex, this::addChange))) {
+            return Optional.empty();
+        }
+        memoryReserver.accept(resultBytes);
+        if (!loadLargeValues()) {
+            return Optional.empty();
+        }
+        ByteWriter rows = new ByteWriter(Math.toIntExact(resultBytes + estimateOverheadBytes()));
+        for (Change change : changes) {
+            // Only a truncation removes values without an image.
+            if (!writeChange(change, rows) && change.image().tableId() == table.id()) {
+                return Optional.empty();
+            }
+        }
+        if (isFull()) {
+            return Optional.of(new ReadResult(changes.size(), rows.finishArray(), null, List.of()));
+        }
+        new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()).writeValues(rows);
+        for (int index = 0; index < countValuesAfterHeader(); index++) {
+            ChangeHeader.writeValue(null, rows);
+        }
+        return Optional.of(new ReadResult(changes.size() + 1, rows.finishArray(), null, List.of()));
+    }
+
+    private @Nullable ImagePosition findStartPosition(ImagePosition endPosition) {
+        ChangeCursor cursor = request.cursor();
+        if (cursor.index() == ChangeCursor.EARLIEST_INDEX) {
+            ImageLog.Boundary start = log.findStart();
+            return start == null ? null : start.position();
+        }
+        return cursor.hasPosition() ? new ImagePosition(cursor.index(), cursor.ordinal()) : endPosition;
+    }
+
+    /** Returns whether the page has room for another change. */
+    private boolean addChange(Image source) {
+        imageBytes += source.payload().getRemaining();
+        ChangeImage image = ChangeImage.readFrom(source.payload());
+        boolean isExpiry = image.kind() == ChangeImage.Kind.EXPIRE;
+        Change change = new Change(
+                source,
+                image,
+                new VisibleRow(image.oldRow(), loader, isExpiry ? 0 : image.expirySeconds()),
+                new VisibleRow(image.newRow(), loader, isExpiry ? image.expirySeconds() : 0));
+        changes.add(change);
+        largeValues.addValuesOf(image);
+        resultBytes +=
+                estimateOverheadBytes() + countSelectedBytes(change.oldRow()) + countSelectedBytes(change.newRow());
+        return !isFull();
+    }
+
+    private boolean isFull() {
+        return changes.size() >= request.rowLimit() || Math.max(imageBytes, resultBytes) >= MAX_PAGE_BYTES;
+    }
+
+    private long countSelectedBytes(VisibleRow row) {
+        long byteCount = 0;
+        for (Cell cell : row.getStoredCells()) {
+            byteCount += selectedColumnIds.get(cell.columnId()) ? cell.getValueLength() : 0;
+        }
+        return byteCount;
+    }
+
+    private boolean loadLargeValues() {
+        for (Change change : changes) {
+            for (Cell cell : change.oldRow().getStoredCells()) {
+                requestIfLarge(change, cell);
+            }
+            for (Cell cell : change.newRow().getStoredCells()) {
+                requestIfLarge(change, cell);
+            }
+        }
+        return changes.isEmpty()
+                || largeValues.loadRemovedValues(
+                        changes.getFirst().source().position().index());
+    }
+
+    private void requestIfLarge(Change change, Cell cell) {
+        if (cell.isLarge() && selectedColumnIds.get(cell.columnId())) {
+            largeValues.requestValue(change.image().rowKey(), cell);
+        }
+    }
+
+    /** Returns false if it has omitted a value. */
+    private boolean writeChange(Change change, ByteWriter rows) {
+        ChangeImage image = change.image();
+        new ChangeHeader(
+                        getOperation(change),
+                        createCursor(change.source().position()),
+                        change.source().timeMicros(),
+                        image.batchId(),
+                        image.tableId())
+                .writeValues(rows);
+        VisibleRow keyRow = change.oldRow().isLive() ? change.oldRow() : change.newRow();
+        for (Column column : keyColumns) {
+            ChangeHeader.writeValue(keyRow.getValue(column.id()), rows);
+        }
+        List<byte[]> omittedNames = new ArrayList<>(0);
+        for (int columnId : request.valueColumnIds()) {
+            boolean hasOldValue = writeValue(change.oldRow(), columnId, rows);
+            if (!writeValue(change.newRow(), columnId, rows) || !hasOldValue) {
+                omittedNames.add(Values.encodeText(
+                        requireNonNull(table.findColumn(columnId)).name()));
+            }
+        }
+        omittedNames.sort(Arrays::compareUnsigned);
+        ChangeHeader.writeValue(omittedNames.isEmpty() ? null : Values.encodeElements(omittedNames), rows);
+        return omittedNames.isEmpty();
+    }
+
+    /** Returns false if the value is unknown, and then writes null. */
+    private boolean writeValue(VisibleRow row, int columnId, ByteWriter rows) {
+        Cell cell = row.findLiveCell(columnId);
+        if (cell != null && !cell.isLarge() && !row.hasExpiry()) {
+            rows.writeInt(cell.payloadLength()).writeRaw(cell.array(), cell.payloadOffset(), cell.payloadLength());
+            return true;
+        }
+        boolean isOmitted = cell != null && largeValues.findValue(cell) == null;
+        ChangeHeader.writeValue(cell == null || isOmitted ? null : row.getValue(columnId), rows);
+        return !isOmitted;
+    }
+
+    private static ChangeOperation getOperation(Change change) {
+        if (change.newRow().isLive()) {
+            return change.oldRow().isLive() ? ChangeOperation.UPDATE : ChangeOperation.INSERT;
+        }
+        return switch (change.image().kind()) {
+            case WRITE -> ChangeOperation.DELETE;
+            case EXPIRE -> ChangeOperation.EXPIRE;
+            case TRUNCATE -> ChangeOperation.TRUNCATE;
+        };
+    }
+
+    private ChangeCursor createCursor(ImagePosition position) {
+        return request.cursor().withPosition(epoch, position.index(), position.ordinal());
+    }
+
+    private int countValuesAfterHeader() {
+        return keyColumns.size() + 2 * request.valueColumnIds().size() + 1;
+    }
+
+    private int estimateOverheadBytes() {
+        return ESTIMATED_HEADER_BYTES + Integer.BYTES * countValuesAfterHeader();
+    }
+}

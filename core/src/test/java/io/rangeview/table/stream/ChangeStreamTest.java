@@ -1,0 +1,211 @@
+package io.rangeview.table.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.stream.ChangeCursor;
+import io.rangeview.request.stream.ChangeOperation;
+import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.table.apply.TestRange;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.image.ImageKeys;
+import io.rangeview.table.image.ImageLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ChangeStreamTest {
+    private static final String LARGE_A = "a".repeat(2000);
+    private static final String LARGE_B = "b".repeat(2000);
+
+    private final TestRange range = new TestRange();
+
+    @BeforeEach
+    void enableStream() {
+        setTable(ChangeStreams.setEnabled(TestRange.TABLE, true));
+    }
+
+    @Test
+    void recordsTheOldAndTheNewRowOfEachWrite() {
+        write(TestRange.update(1, TestRange.NOTE, "x"));
+        write(TestRange.update(1, TestRange.STATUS, "y"));
+        write(TestRange.deleteRow(2));
+        write(TestRange.deleteRow(1));
+
+        assertThat(readChanges()).containsExactly("INSERT [] [x]", "UPDATE [x] [x, y]", "DELETE [x, y] []");
+    }
+
+    @Test
+    void omitsAWriteThatLosesByItsTimestamp() {
+        range.write(WriteTimestamp.ofExplicit(2), TestRange.update(1, TestRange.NOTE, "x"));
+        range.write(WriteTimestamp.ofExplicit(1), TestRange.update(1, TestRange.NOTE, "y"));
+
+        assertThat(readChanges()).containsExactly("INSERT [] [x]");
+    }
+
+    @Test
+    void recordsEachRowOfADeleteThatTakesSeveralEntries() {
+        write(IntStream.range(0, 1200)
+                .mapToObj(stop -> TestRange.update(stop, TestRange.NOTE, "x"))
+                .toArray(RowOperation[]::new));
+        range.apply(range.encodeWrite(
+                WriteTimestamp.NONE,
+                new RowOperation.DeleteRange(new KeyRange(TestRange.getRowKey(0), TestRange.getRowKey(1100)))));
+        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+
+        assertThat(readChanges()).filteredOn("DELETE [x] []"::equals).hasSize(1100);
+    }
+
+    @Test
+    void showsAnUnchangedLargeValueAfterItsRemovalAlthoughNoUpdateStoresIt() {
+        write(TestRange.update(1, TestRange.NOTE, LARGE_A));
+        long insertBytes = getLog().countBytes();
+        write(TestRange.update(1, TestRange.STATUS, "x"));
+        assertThat(getLog().countBytes() - insertBytes).isLessThan(200);
+        write(TestRange.update(1, TestRange.NOTE, LARGE_B));
+        write(TestRange.update(1, TestRange.STATUS, "y"));
+
+        assertThat(readChanges())
+                .containsExactly(
+                        "INSERT [] [a*2000]",
+                        "UPDATE [a*2000] [a*2000, x]",
+                        "UPDATE [a*2000, x] [b*2000, x]",
+                        "UPDATE [b*2000, x] [b*2000, y]");
+    }
+
+    @Test
+    void continuesAfterATruncationAndNamesTheValuesThatItRemoved() {
+        write(TestRange.update(1, TestRange.NOTE, LARGE_A));
+        write(TestRange.update(1, TestRange.STATUS, "x"));
+        setTable(getTable().withId(getSchema().nextTableId()));
+
+        assertThat(readChanges()).containsExactly("INSERT [] [a*2000]", "UPDATE [] [x] omitted", "TRUNCATE [] []");
+    }
+
+    @Test
+    void showsTheExpiryOfAValueAsAnUpdateAndThatOfARowAsAnExpiry() {
+        write(updateWithTtl(TestRange.NOTE, LARGE_A, 10));
+        write(updateWithTtl(TestRange.STATUS, "x", 20));
+        range.apply(Command.encodeExpireRows(TestRange.NOW_MICROS + 10_000_000));
+        range.apply(Command.encodeExpireRows(TestRange.NOW_MICROS + 20_000_000));
+
+        assertThat(readChanges())
+                .containsExactly(
+                        "INSERT [] [a*2000]", "UPDATE [a*2000] [a*2000, x]", "UPDATE [a*2000, x] [x]", "EXPIRE [x] []");
+    }
+
+    @Test
+    void recordsAnExpiryBeforeTheWriteThatFindsIt() {
+        write(updateWithTtl(TestRange.NOTE, LARGE_A, 10));
+        var write = new PartitionWrite(
+                TestRange.TABLE_ID,
+                100,
+                TestRange.ROUTE,
+                List.of(TestRange.update(1, TestRange.STATUS, "x")),
+                WriteTimestamp.NONE,
+                true);
+        range.apply(Command.encodeWrite(
+                TestRange.NOW_MICROS + 10_000_000, new WriteId(2, 0, 0), EncodedWrite.create(WriteKind.PLAIN, write)));
+
+        assertThat(readChanges()).containsExactly("INSERT [] [a*2000]", "EXPIRE [a*2000] []", "INSERT [] [x]");
+    }
+
+    @Test
+    void theOptionOfAnEarlierReleaseRecordsNothing() {
+        setTable(TestRange.TABLE.withOptions(Map.of("cdc", "true")));
+        write(TestRange.update(1, TestRange.NOTE, "x"));
+
+        assertThat(ImageKeys.listStoredLogIds(range.baseStore, TestRange.KEYSPACE))
+                .isEmpty();
+    }
+
+    @Test
+    void aTableThatGetsStoredRowsStartsAnotherStream() {
+        int streamId = ChangeStreams.getStreamId(getSchema(), getTable());
+        setTable(getTable().withId(TestRange.VIEW_ID));
+
+        assertThat(ChangeStreams.getStreamId(getSchema(), getTable())).isGreaterThan(streamId);
+    }
+
+    private static RowOperation updateWithTtl(int columnId, String value, int ttlSeconds) {
+        return new RowOperation.Upsert(
+                List.of(Values.encodeInt(1)),
+                false,
+                List.of(new RowOperation.Assignment(columnId, Values.encodeText(value))),
+                List.of(),
+                ttlSeconds);
+    }
+
+    private void write(RowOperation... operations) {
+        assertThat(range.write(WriteTimestamp.NONE, operations)).isNull();
+    }
+
+    private void setTable(Table table) {
+        range.apply(Command.encodeSetSchema(
+                TestRange.NOW_MICROS, new RangeSchema(getSchema().withTables(List.of(table)))));
+    }
+
+    private Schema getSchema() {
+        return range.getState().getSchema().getSchema();
+    }
+
+    private Table getTable() {
+        return getSchema().tables().getFirst();
+    }
+
+    private ImageLog getLog() {
+        return new ImageLog(
+                range.baseStore,
+                TestRange.KEYSPACE,
+                ChangeStreams.getChangeLogId(ChangeStreams.getStreamId(getSchema(), getTable())));
+    }
+
+    /** Reads one change at a time, so that no page can take a large value from another of its changes. */
+    private List<String> readChanges() {
+        List<String> descriptions = new ArrayList<>();
+        ChangeCursor cursor =
+                ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0);
+        while (true) {
+            var reader = new ChangePageReader(
+                    range.baseStore,
+                    TestRange.KEYSPACE,
+                    0,
+                    getTable(),
+                    ResultChange.createRequest(getSchema(), getTable(), cursor, 1));
+            ResultChange change = ResultChange.decodeRows(
+                            getTable(),
+                            reader.readPage(range.getAppliedIndex(), _ -> {}).orElseThrow())
+                    .getFirst();
+            if (change.operation() == ChangeOperation.END) {
+                return descriptions;
+            }
+            descriptions.add(change.operation() + " " + describeRow(change.oldValues()) + " "
+                    + describeRow(change.newValues()) + (change.hasOmittedValues() ? " omitted" : ""));
+            cursor = change.cursor();
+        }
+    }
+
+    private static List<String> describeRow(Map<Integer, byte[]> values) {
+        return Stream.of(TestRange.NOTE, TestRange.STATUS)
+                .filter(values::containsKey)
+                .map(columnId -> Values.decodeText(values.get(columnId))
+                        .replace(LARGE_A, "a*2000")
+                        .replace(LARGE_B, "b*2000"))
+                .toList();
+    }
+}
