@@ -29,6 +29,7 @@ import io.rangeview.cli.operations.RepairCommand;
 import io.rangeview.cli.operations.ReplicationCommand;
 import io.rangeview.cli.operations.RestoreCommand;
 import io.rangeview.cli.operations.StatusCommand;
+import io.rangeview.cli.operations.UndropCommand;
 import io.rangeview.cli.operations.UpgradeCommand;
 import io.rangeview.cli.shell.ShellCommand;
 import io.rangeview.cli.transfer.CompareCommand;
@@ -81,6 +82,7 @@ public final class RangeviewCommand {
                     RebuildCommand.class,
                     BackupCommand.class,
                     RestoreCommand.class,
+                    UndropCommand.class,
                     ReplicationCommand.class,
                     UpgradeCommand.class,
                     RemoveNodeCommand.class,

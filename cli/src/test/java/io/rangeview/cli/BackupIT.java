@@ -138,6 +138,28 @@ class BackupIT {
     }
 
     @Test
+    void undoesTruncateAndDropUntilRowsAreReleased() throws Exception {
+        List<String> expectedRows = readRows(session, "stops");
+        List<String> expectedSchema = formatRows(session, "DESCRIBE KEYSPACE freight");
+        runCommand("undrop", "--release", "--all").assertSuccess();
+
+        session.execute("TRUNCATE freight.stops");
+        runCommand("undrop", "--table=freight.stops").assertSuccess();
+        session.execute("DROP KEYSPACE freight");
+        assertThat(runCommand("status").assertSuccess().output()).containsPattern("freight.stops[ |]+DROP KEYSPACE");
+        runCommand("undrop", "--keyspace=freight").assertSuccess();
+        session.execute("GRANT SELECT ON KEYSPACE freight TO dispatcher");
+
+        assertThat(formatRows(session, "DESCRIBE KEYSPACE freight")).isEqualTo(expectedSchema);
+        assertThat(readRows(session, "stops")).isEqualTo(expectedRows).isEqualTo(readRows(session, "by_driver"));
+
+        session.execute("CREATE TABLE freight.scratch (id int PRIMARY KEY)");
+        session.execute("DROP TABLE freight.scratch");
+        runCommand("undrop", "--release", "--table=freight.scratch").assertSuccess();
+        runCommand("undrop", "--table=freight.scratch").assertFailure(1, "no dropped or truncated rows");
+    }
+
+    @Test
     void refusesBackupToLocationOfAnotherClusterAndRestoresFromIt() throws Exception {
         runCommand("backup", "--to", directory).assertSuccess();
         Path manifestDirectory = directory.resolve("backups");

@@ -97,6 +97,7 @@ final class RemoveNodeCommandTest {
                 PartitionReport.EMPTY,
                 false,
                 List.of(),
-                new ClusterStatus.Replication(3, 0, 0, 0));
+                new ClusterStatus.Replication(3, 0, 0, 0),
+                List.of());
     }
 }

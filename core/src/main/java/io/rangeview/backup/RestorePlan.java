@@ -84,18 +84,31 @@ public final class RestorePlan {
     /** Returns {@code schema} if the tables are published already, or the job has ended. */
     Schema publishTables(Schema schema, long jobId) {
         Map<Integer, Integer> stagedIds = findStagedTableIds(schema, jobId);
-        if (stagedIds.size() != sourceTables.size()) {
-            return schema;
-        }
-        List<Table> tables = new ArrayList<>(schema.tables());
-        tables.removeAll(StagedTables.listTables(schema, jobId));
+        return stagedIds.size() == sourceTables.size()
+                ? publishTables(
+                        schema,
+                        stagedIds,
+                        schema.tables().stream()
+                                .filter(table -> !table.keyspace().equals(StagedTables.getKeyspaceName(jobId)))
+                                .toList())
+                : schema;
+    }
+
+    /**
+     * Returns the next version of {@code schema}, with {@code otherTables} and the restored ones.
+     *
+     * @param storedIds the id under which the ranges store the rows of each table, by its id in the source
+     */
+    Schema publishTables(Schema schema, Map<Integer, Integer> storedIds, List<Table> otherTables) {
+        Schema otherSchema = schema.withTables(otherTables);
+        List<Table> tables = new ArrayList<>(otherTables);
         int nextId = schema.nextTableId();
         for (Table sourceTable : sourceTables) {
-            Table table = renameTable(sourceTable).withId(requireNonNull(stagedIds.get(sourceTable.id())));
-            tables.add(checkName(table, schema));
+            Table table = renameTable(sourceTable).withId(requireNonNull(storedIds.get(sourceTable.id())));
+            tables.add(checkName(table, otherSchema));
             for (Table view : listSourceViews(sourceTable)) {
                 if (view.isIndex()) {
-                    tables.add(restoreIndex(view, nextId++, sourceTable, table, schema));
+                    tables.add(restoreIndex(view, nextId++, sourceTable, table, otherSchema));
                     continue;
                 }
                 String name = table.getQualifiedName().equals(sourceTable.getQualifiedName())
@@ -107,7 +120,7 @@ public final class RestorePlan {
                         .withView(requireNonNull(view.view())
                                 .withBaseTableId(table.id())
                                 .withPartitionSelection(table));
-                tables.add(checkName(newView, schema));
+                tables.add(checkName(newView, otherSchema));
             }
         }
         return addKeyspaces(schema, tables);

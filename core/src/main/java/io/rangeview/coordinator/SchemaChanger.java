@@ -105,7 +105,8 @@ final class SchemaChanger {
      * majority. A new table waits for the drop of its name, which may have timed out.
      */
     private CompletableFuture<Void> awaitRanges(Schema oldSchema, Schema newSchema) {
-        if (oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))) {
+        if (oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))
+                || oldSchema.listRetainedTables().stream().anyMatch(table -> newSchema.findTable(table.id()) != null)) {
             return awaitSchema(newSchema.version());
         }
         long dropVersion = 0;

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.RemovalMonitor;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.Database;
@@ -29,18 +30,21 @@ public final class Node {
     private final ReplicatedMetadataService metadataService;
     private final Database database;
     private final ViewGate gate;
+    private final RemovalMonitor removalMonitor;
 
     Node(
             NodeEnvironment environment,
             List<Shard> shards,
             ReplicatedMetadataService metadataService,
             Database database,
-            ViewGate gate) {
+            ViewGate gate,
+            RemovalMonitor removalMonitor) {
         this.environment = environment;
         this.shards = shards;
         this.metadataService = metadataService;
         this.database = database;
         this.gate = gate;
+        this.removalMonitor = removalMonitor;
     }
 
     /**
@@ -84,7 +88,8 @@ public final class Node {
                 environment, gate, shards.getFirst().getCounters(), metadataService.getMetadata());
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
-                .thenApply(shardStatuses -> builder.buildStatus(shardStatuses, metadataService.listNodeFailures()));
+                .thenApply(shardStatuses -> builder.buildStatus(
+                        shardStatuses, metadataService.listNodeFailures(), removalMonitor.getRetainedBytesByTableId()));
     }
 
     /** Polls the {@link SurvivorCheck} of this node's replica of each of {@code ranges}, and returns the results by range. */

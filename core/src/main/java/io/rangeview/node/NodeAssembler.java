@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.RemovalMonitor;
 import io.rangeview.backup.task.LocalReplicas;
 import io.rangeview.backup.task.TaskChannel;
 import io.rangeview.backup.task.TaskEnvironment;
@@ -185,6 +186,11 @@ final class NodeAssembler implements ViewReplicaControl {
         var jobRunner = new JobRunner(
                 firstShard.getRuntime(), metadataService, firstShard::getMetadata, workerFactory::createWorker);
         shards.getFirst().addMetadataListener(jobRunner::handleMetadataChange);
+        var removalMonitor = new RemovalMonitor(
+                backupEnvironment,
+                environment.options().undropRetention(),
+                () -> metadataService.getLeaderId() == firstShard.getRuntime().nodeId());
+        database.addMetadataListener(firstShard.getLoop(), removalMonitor::handleMetadataChange);
         List<PeerCopyShard> restoreShards =
                 shards.stream().map(Shard::getRestoreShard).toList();
         for (Shard shard : shards) {
@@ -220,7 +226,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 () -> computeMinimumRates(firstShard.getMetadataService().getMetadata()));
 
         partSender = database.getPartSender();
-        future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate));
+        future.complete(new Node(environment, List.copyOf(shards), metadataService, database, gate, removalMonitor));
     }
 
     private <C> ShardCalls<C> createCalls(Shard caller, Function<Shard, C> componentGetter) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param isAddressRecorded false after a move or copy, while the metadata still lists the node's previous address
  * @param nodeFailures empty unless this node is the metadata leader
  * @param isDiskStalled the result of its {@code DiskStallDetector}s
+ * @param retainedBytesByTableId the disk space of dropped and truncated tables
  */
 public record NodeStatus(
         long nodeId,
@@ -44,7 +45,8 @@ public record NodeStatus(
         boolean isAddressRecorded,
         ProcessState process,
         List<NodeFailure> nodeFailures,
-        boolean isDiskStalled) {
+        boolean isDiskStalled,
+        Map<Integer, Long> retainedBytesByTableId) {
 
     /**
      * What the process around the node knows.
@@ -183,7 +185,8 @@ public record NodeStatus(
                 isAddressRecorded,
                 newProcess,
                 nodeFailures,
-                isDiskStalled);
+                isDiskStalled,
+                retainedBytesByTableId);
     }
 
     /** Returns the number of such errors that this node has sent to clients. */
@@ -211,6 +214,7 @@ public record NodeStatus(
                 isAddressRecorded,
                 process,
                 nodeFailures,
-                isDiskStalled);
+                isDiskStalled,
+                retainedBytesByTableId);
     }
 }

@@ -80,7 +80,10 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     }
 
     /** The result has no free disk space, because measuring that blocks. */
-    NodeStatus buildStatus(List<ShardStatus> shardStatuses, List<NodeFailure> nodeFailures) {
+    NodeStatus buildStatus(
+            List<ShardStatus> shardStatuses,
+            List<NodeFailure> nodeFailures,
+            Map<Integer, Long> retainedBytesByTableId) {
         List<NodeStatus.Replica> replicas = new ArrayList<>();
         Map<Access, LatencyHistogram> latencies = new EnumMap<>(Access.class);
         List<PartitionReport.Busy> busyPartitions = new ArrayList<>();
@@ -115,7 +118,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 isAddressRecorded(),
                 NodeStatus.ProcessState.UNKNOWN,
                 nodeFailures,
-                shardStatuses.stream().anyMatch(ShardStatus::isDiskStalled));
+                shardStatuses.stream().anyMatch(ShardStatus::isDiskStalled),
+                retainedBytesByTableId);
     }
 
     private NodeStatus.ClockState describeClock() {

@@ -1,10 +1,12 @@
 package io.rangeview.schema;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,15 +41,20 @@ public final class Schema {
     /** By the view's qualified name. */
     private final Map<String, StalenessDecrease> stalenessDecreases;
 
+    /** Oldest first. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private final List<Removal> removals;
+
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
     private final transient Map<String, Map<String, Table>> tablesByKeyspace = new HashMap<>();
     private final transient Int2ObjectHashMap<Table> tablesById = new Int2ObjectHashMap<>();
+    private final transient Int2ObjectHashMap<Table> retainedTablesById = new Int2ObjectHashMap<>();
     private final transient Int2ObjectHashMap<List<Table>> viewsByBaseTableId = new Int2ObjectHashMap<>();
 
     /** Creates a schema whose tables were never altered. */
     public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
-        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of());
+        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
     }
 
     /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0, and the later maps also in that of 0.2.0. */
@@ -60,7 +67,8 @@ public final class Schema {
             @JsonProperty("plan_versions") @Nullable Map<Integer, Long> planVersions,
             @JsonProperty("type_versions") @Nullable Map<String, Long> typeVersions,
             @JsonProperty("drop_versions") @Nullable Map<Integer, Long> dropVersions,
-            @JsonProperty("staleness_decreases") @Nullable Map<String, StalenessDecrease> stalenessDecreases) {
+            @JsonProperty("staleness_decreases") @Nullable Map<String, StalenessDecrease> stalenessDecreases,
+            @JsonProperty("removals") @Nullable List<Removal> removals) {
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
@@ -69,6 +77,8 @@ public final class Schema {
         this.typeVersions = typeVersions == null ? Map.of() : Map.copyOf(typeVersions);
         this.dropVersions = dropVersions == null ? Map.of() : Map.copyOf(dropVersions);
         this.stalenessDecreases = stalenessDecreases == null ? Map.of() : Map.copyOf(stalenessDecreases);
+        this.removals = removals == null ? List.of() : List.copyOf(removals);
+        listRetainedTables().forEach(table -> retainedTablesById.put(table.id(), table));
         this.views = tables.stream().filter(Table::isView).toList();
         for (Keyspace keyspace : keyspaces) {
             keyspacesByName.put(keyspace.name(), keyspace);
@@ -108,6 +118,38 @@ public final class Schema {
 
     public @Nullable Table findTable(int id) {
         return tablesById.get(id);
+    }
+
+    /** As {@link #findTable(int)}, and it also finds the base tables of the {@link #removals}. */
+    public @Nullable Table findStoredTable(int id) {
+        Table table = findTable(id);
+        return table == null ? retainedTablesById.get(id) : table;
+    }
+
+    /** Returns the drops and truncations that can be undone, oldest first. */
+    public List<Removal> removals() {
+        return removals;
+    }
+
+    /** Returns the base tables of the {@link #removals}. */
+    public List<Table> listRetainedTables() {
+        return removals.stream()
+                .flatMap(removal -> removal.listBaseTables().stream())
+                .toList();
+    }
+
+    /** Returns the same version with {@code newRemovals}, so this version must not be committed yet. */
+    public Schema replaceRemovals(List<Removal> newRemovals) {
+        return new Schema(
+                version,
+                keyspaces,
+                tables,
+                nextTableId,
+                planVersions,
+                typeVersions,
+                dropVersions,
+                stalenessDecreases,
+                newRemovals);
     }
 
     public @Nullable Table findTable(String keyspace, String name) {
@@ -213,11 +255,11 @@ public final class Schema {
     public Schema withContent(List<Keyspace> newKeyspaces, List<Table> newTables) {
         int newNextTableId = nextTableId;
         Map<Integer, Long> newPlanVersions = new HashMap<>();
+        Set<Integer> newTableIds = new HashSet<>();
         for (Table table : newTables) {
             newNextTableId = Math.max(newNextTableId, table.id() + 1);
-            Table oldTable = findTable(table.id());
-            if (oldTable != null
-                    && (!oldTable.hasSamePlans(table) || isBoundLowered(oldTable, getMaxStalenessMillis(table)))) {
+            newTableIds.add(table.id());
+            if (outdatesPlans(table)) {
                 newPlanVersions.put(table.id(), version + 1);
             } else if (planVersions.containsKey(table.id())) {
                 newPlanVersions.put(table.id(), getPlanVersion(table.id()));
@@ -233,7 +275,18 @@ public final class Schema {
                 newPlanVersions,
                 computeTypeVersions(newKeyspaces),
                 computeDropVersions(newTables),
-                computeStalenessDecreases(newTables));
+                computeStalenessDecreases(newTables),
+                Removals.excludeTables(removals, newTableIds::contains));
+    }
+
+    private boolean outdatesPlans(Table newTable) {
+        Table oldTable = findTable(newTable.id());
+        if (oldTable == null) {
+            return retainedTablesById.containsKey(newTable.id());
+        }
+        return !oldTable.hasSamePlans(newTable)
+                || isBoundLowered(oldTable, getMaxStalenessMillis(newTable))
+                || (!StagedTables.isStaged(oldTable) && !oldTable.name().equals(newTable.name()));
     }
 
     /** Returns the next version, without the {@link #getStalenessDecreases} of {@code viewNames}. */
@@ -241,7 +294,15 @@ public final class Schema {
         Map<String, StalenessDecrease> newDecreases = new HashMap<>(stalenessDecreases);
         newDecreases.keySet().removeAll(viewNames);
         return new Schema(
-                version + 1, keyspaces, tables, nextTableId, planVersions, typeVersions, dropVersions, newDecreases);
+                version + 1,
+                keyspaces,
+                tables,
+                nextTableId,
+                planVersions,
+                typeVersions,
+                dropVersions,
+                newDecreases,
+                removals);
     }
 
     /** Returns an equal schema that uses the instances of {@code other} for the tables that are equal in both. */
@@ -259,7 +320,8 @@ public final class Schema {
                 planVersions,
                 typeVersions,
                 dropVersions,
-                stalenessDecreases);
+                stalenessDecreases,
+                removals.equals(other.removals) ? other.removals : removals);
     }
 
     /** Returns the same content with a higher version and a higher next table id. */
@@ -272,7 +334,8 @@ public final class Schema {
                 planVersions,
                 typeVersions,
                 dropVersions,
-                stalenessDecreases);
+                stalenessDecreases,
+                removals);
     }
 
     @Override
@@ -284,6 +347,7 @@ public final class Schema {
                 && typeVersions.equals(schema.typeVersions)
                 && dropVersions.equals(schema.dropVersions)
                 && stalenessDecreases.equals(schema.stalenessDecreases)
+                && removals.equals(schema.removals)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);
     }

@@ -76,6 +76,9 @@ public interface Store extends StoreReader {
     /** Starts the background work that frees the space of deleted records. A node calls this once. Never blocks. */
     default void startMaintenance(MaintenancePacer pacer) {}
 
+    /** Makes the deletions of key ranges in the next minutes free their large cells, also from files that other keys share. Never blocks. */
+    default void reclaimNextRangeDeletions() {}
+
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
 

@@ -69,6 +69,14 @@ public final class AdminClient {
         return sendRequest("POST", "/v1/backup", request, JobStatus.class);
     }
 
+    public UndropResponse undropTables(UndropRequest request) {
+        return sendRequest("POST", "/v1/undrop", request, UndropResponse.class);
+    }
+
+    public UndropResponse releaseRetainedTables(UndropRequest request) {
+        return sendRequest("POST", "/v1/undrop/release", request, UndropResponse.class);
+    }
+
     public JobStatus startRestore(BackupRequest request) {
         return sendRequest("POST", "/v1/restore", request, JobStatus.class);
     }

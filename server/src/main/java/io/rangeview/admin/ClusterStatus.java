@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param hints what an operator should know even if the cluster is healthy, one sentence each
  * @param waits what the ranges and the metadata group without a leader wait for
  * @param exclusions the voters that groups currently continue without
+ * @param retainedTables what {@code undrop} can bring back, oldest first
  */
 public record ClusterStatus(
         boolean healthy,
@@ -34,12 +35,23 @@ public record ClusterStatus(
         PartitionReport partitions,
         boolean balanced,
         List<String> hints,
-        Replication replication) {
+        Replication replication,
+        List<RetainedTable> retainedTables) {
     public ClusterStatus {
         // A node of release 0.1.0 sends none.
         hints = Objects.requireNonNullElse(hints, List.of());
         sites = Objects.requireNonNullElse(sites, List.of());
+        retainedTables = Objects.requireNonNullElse(retainedTables, List.of());
     }
+
+    /**
+     * The rows that one statement has removed from one table.
+     *
+     * @param cause {@code DROP_TABLE}, {@code DROP_KEYSPACE} or {@code TRUNCATE}
+     * @param removalTimeMillis since the Unix epoch
+     * @param diskBytes an estimate, summed over the live nodes
+     */
+    public record RetainedTable(String name, String cause, long removalTimeMillis, long diskBytes) {}
 
     /**
      * The cluster's layout, and its present margin.

@@ -7,6 +7,7 @@ import io.rangeview.admin.service.AdministeredNode;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.coordinator.Database;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.TableLatencies;
@@ -145,5 +146,10 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public CompletableFuture<Void> flushStores() {
         return node.flushStores();
+    }
+
+    @Override
+    public Database getDatabase() {
+        return node.getDatabase();
     }
 }

@@ -102,7 +102,8 @@ final class NodeEnvironmentFactory {
                 configuration.changeLogRetention(),
                 configuration.changeLogMaxBytes(),
                 configuration.changeStreamMaxBytes(),
-                shardBytes);
+                shardBytes,
+                configuration.undropRetention());
     }
 
     private DiskUsage getDiskUsage() {

@@ -14,6 +14,8 @@ import io.rangeview.cli.console.TextTable;
 import io.rangeview.node.PartitionReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
@@ -124,7 +126,20 @@ public final class StatusCommand extends BaseCommand {
             getOutput().println();
             JobReports.printJobs(unfinishedJobs, getOutput());
         }
+        printRetainedTables(status.retainedTables());
         printPartitions(status.partitions());
+    }
+
+    private void printRetainedTables(List<ClusterStatus.RetainedTable> retainedTables) {
+        if (!retainedTables.isEmpty()) {
+            var table = new TextTable("retained for undrop", "removed by", "at", "disk");
+            retainedTables.forEach(retained -> table.addRow(
+                    retained.name(),
+                    retained.cause().replace('_', ' '),
+                    Instant.ofEpochMilli(retained.removalTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
+                    Quantities.formatBytes(retained.diskBytes())));
+            printSection(table);
+        }
     }
 
     private void printPartitions(PartitionReport partitions) {

@@ -31,7 +31,8 @@ final class LostRangePlanTest {
             PartitionReport.EMPTY,
             true,
             List.of(),
-            new ClusterStatus.Replication(3, 0, 0, 0));
+            new ClusterStatus.Replication(3, 0, 0, 0),
+            List.of());
 
     @Test
     void refusalNamesTheOptionsThatGiveUpTheRange() {

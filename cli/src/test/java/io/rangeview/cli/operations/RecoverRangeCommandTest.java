@@ -36,7 +36,8 @@ class RecoverRangeCommandTest {
                 PartitionReport.EMPTY,
                 true,
                 List.of(),
-                new ClusterStatus.Replication(3, 0, 0, 0));
+                new ClusterStatus.Replication(3, 0, 0, 0),
+                List.of());
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
@@ -63,7 +64,8 @@ class RecoverRangeCommandTest {
                 PartitionReport.EMPTY,
                 true,
                 List.of(),
-                new ClusterStatus.Replication(3, 0, 0, 0));
+                new ClusterStatus.Replication(3, 0, 0, 0),
+                List.of());
         var interval = new RangeInterval(0, 0);
 
         assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))

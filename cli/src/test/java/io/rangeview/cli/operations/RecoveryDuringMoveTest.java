@@ -33,7 +33,8 @@ final class RecoveryDuringMoveTest {
                 PartitionReport.EMPTY,
                 true,
                 List.of(),
-                new ClusterStatus.Replication(3, 0, 0, 0));
+                new ClusterStatus.Replication(3, 0, 0, 0),
+                List.of());
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 0)))
                 .extracting(Recovery::survivorAddress)

@@ -114,7 +114,7 @@ final class ChangedRows implements RowSource {
 
     private void addChange(RowChange change) {
         byte[] key = change.rowKey();
-        if (scan.getState().getSchema().getSchema().findTable(RowKeys.getTableId(key)) == null
+        if (scan.getState().getSchema().getSchema().findStoredTable(RowKeys.getTableId(key)) == null
                 || Arrays.compareUnsigned(key, lastKey) <= 0
                 || (deferredKey != null && Arrays.compareUnsigned(key, deferredKey) >= 0)) {
             return;

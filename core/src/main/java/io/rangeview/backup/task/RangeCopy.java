@@ -8,7 +8,6 @@ import io.rangeview.backup.format.Layer;
 import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.Table;
 import io.rangeview.table.apply.RowRestorer;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.RowMutation;
@@ -178,11 +177,7 @@ final class RangeCopy {
 
     private Map<Integer, Long> getTableDigests() {
         Map<Integer, Long> digests = new TreeMap<>();
-        for (Table table : state.getSchema().getSchema().tables()) {
-            if (!table.isView()) {
-                digests.put(table.id(), state.getTableDigest(table.id()));
-            }
-        }
+        state.getSchema().listSchemaTableIds().forEach(tableId -> digests.put(tableId, state.getTableDigest(tableId)));
         return digests;
     }
 }

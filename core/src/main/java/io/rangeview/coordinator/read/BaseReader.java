@@ -90,8 +90,11 @@ public record BaseReader(
             return newTable == null || rangeSchema.findTable(newTable.keyspace(), newTable.name()) != null;
         }
         Table table = rangeSchema.findTable(request.tableId());
-        return table != null
-                && request.selectors().stream().anyMatch(selector -> table.findColumn(selector.columnId()) == null);
+        if (table == null) {
+            // The table is back after a drop, and the range has yet to learn that.
+            return rangeSchema.findStoredTable(request.tableId()) != null;
+        }
+        return request.selectors().stream().anyMatch(selector -> table.findColumn(selector.columnId()) == null);
     }
 
     /** Reads from the retained snapshot that {@code request} names. */

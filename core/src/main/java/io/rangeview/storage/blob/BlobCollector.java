@@ -111,7 +111,7 @@ final class BlobCollector {
         long rangeDeletionCount = schedule.getRangeDeletionCount();
         // A deletion during the scan may be in this count or only in the next.
         boolean hasLostRange = rangeDeletionCount > countedRangeDeletionCount
-                && files.getGroups().findRangeHandler() != null;
+                && (files.getGroups().findRangeHandler() != null || schedule.isInReclaimPeriod(System.nanoTime()));
         countedRangeDeletionCount = initialRangeDeletionCount;
         var context = new CollectionPolicy.Context(
                 duplicateBytes, targetFileBytes, files.getGroups().getGroupCount(), hasLostRange);

@@ -380,6 +380,11 @@ public final class BlobStore implements AutoCloseable {
         return new BlobCollector(database, files, index, schedule, collectionPacer, targetFileBytes, freeBytes);
     }
 
+    /** See {@link io.rangeview.storage.Store#reclaimNextRangeDeletions}. */
+    public void reclaimNextRangeDeletions() {
+        schedule.startReclaimPeriod(System.nanoTime());
+    }
+
     /** Ordinarily later writes cause the compactions and collections that free deleted records, but a full disk has none. */
     private void requestReclaimIfDue(BlobCollector startedCollector) {
         if (index.getFlushCount() != reclaimedFlushCount

@@ -1,5 +1,8 @@
 package io.rangeview.storage.blob;
 
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Decides when the references are counted again. Writes are blind, so nothing else tells how much garbage a file holds.
  * Thread-safe.
@@ -14,6 +17,9 @@ final class CollectionSchedule {
     /** The size of deleted cells is only estimated, so any change is counted in the end, for 0.2% of a core. */
     private static final long MIN_INTERVAL_NANOS_PER_REFERENCE = 200_000;
 
+    /** Covers the flush of a deletion and the next count. */
+    private static final long RECLAIM_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(3);
+
     private boolean isCountRequested = true;
     private boolean hasChanges;
     private long writtenBytes;
@@ -22,6 +28,15 @@ final class CollectionSchedule {
     private long maxDeletionCount;
     private long dueNanos;
     private long rangeDeletionCount;
+    private OptionalLong reclaimStartNanos = OptionalLong.empty();
+
+    synchronized void startReclaimPeriod(long nowNanos) {
+        reclaimStartNanos = OptionalLong.of(nowNanos);
+    }
+
+    synchronized boolean isInReclaimPeriod(long nowNanos) {
+        return reclaimStartNanos.isPresent() && nowNanos - reclaimStartNanos.getAsLong() < RECLAIM_PERIOD_NANOS;
+    }
 
     synchronized void recordDeletions(long count) {
         deletionCount += count;

@@ -395,6 +395,11 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     @Override
+    public void reclaimNextRangeDeletions() {
+        router.getRouting().listAllStores().forEach(BlobStore::reclaimNextRangeDeletions);
+    }
+
+    @Override
     public boolean exceedsScanCache() {
         return getDiskBytes() > intervalCache.getCapacityBytes();
     }

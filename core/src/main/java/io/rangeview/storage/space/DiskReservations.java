@@ -92,9 +92,16 @@ public final class DiskReservations {
         if (isFull) {
             return hasSpace(DiskPriority.RECLAIM) ? DiskLevel.FULL : DiskLevel.EXHAUSTED;
         }
-        return writableBytes < MIN_BULK_HEADROOM_BYTES + getStoredBytes() / NEARLY_FULL_DIVISOR
-                ? DiskLevel.NEARLY_FULL
-                : DiskLevel.NORMAL;
+        return writableBytes < computeMinNormalBytes() ? DiskLevel.NEARLY_FULL : DiskLevel.NORMAL;
+    }
+
+    /** Returns the space that the disk lacks for {@link DiskLevel#NORMAL}. */
+    public synchronized long computeBytesBelowNormalLevel() {
+        return computeMinNormalBytes() - getAvailableBytes(DiskPriority.WRITE);
+    }
+
+    private long computeMinNormalBytes() {
+        return MIN_BULK_HEADROOM_BYTES + getStoredBytes() / NEARLY_FULL_DIVISOR;
     }
 
     public synchronized long getStoredBytes() {

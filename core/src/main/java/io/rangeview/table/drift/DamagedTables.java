@@ -39,7 +39,7 @@ public record DamagedTables(Set<Integer> tableIds) {
     /** Returns a clause that names the tables. */
     public String describeDamage(Schema schema) {
         return tableIds.stream()
-                .map(tableId -> schema.findTable(tableId % InternalTables.BATCH_LOG_ID))
+                .map(tableId -> schema.findStoredTable(tableId % InternalTables.BATCH_LOG_ID))
                 .map(DamagedTables::formatName)
                 .distinct()
                 .sorted()

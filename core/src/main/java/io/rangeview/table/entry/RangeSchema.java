@@ -10,6 +10,7 @@ import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public final class RangeSchema {
                                 ChangeStreams.getStreamId(schema, table)));
             }
         }
+        // No plan is new enough for a retained table. Committed transactions, delete steps, sweeps and expiry still
+        // reach its rows.
+        schema.listRetainedTables()
+                .forEach(table -> baseTablesById.put(
+                        table.id(), new BaseTable(table, Long.MAX_VALUE, List.of(), ChangeStreams.NO_STREAM)));
         this.baseTableIds = List.copyOf(computeBaseTableIds());
         this.streamTables = listSchemaTableIds().stream()
                 .map(tableId -> requireNonNull(findBaseTable(tableId)))
@@ -128,9 +134,9 @@ public final class RangeSchema {
         return baseTablesById.get(tableId);
     }
 
-    /** Returns the ids of the schema's base tables in ascending order. */
+    /** Returns the ids of the schema's base tables, retained ones included, in ascending order. */
     public List<Integer> listSchemaTableIds() {
-        return schema.tables().stream()
+        return Stream.concat(schema.tables().stream(), schema.listRetainedTables().stream())
                 .filter(table -> !table.isView())
                 .map(Table::id)
                 .sorted()

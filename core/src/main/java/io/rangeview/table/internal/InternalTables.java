@@ -26,7 +26,7 @@ public final class InternalTables {
 
     /** Returns whether a range with {@code schema} keeps the records of {@code tableId}, which may be internal. */
     public static boolean isStored(int tableId, Schema schema) {
-        return tableId == BATCH_LOG_ID || schema.findTable(tableId % BATCH_LOG_ID) != null;
+        return tableId == BATCH_LOG_ID || schema.findStoredTable(tableId % BATCH_LOG_ID) != null;
     }
 
     static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {

@@ -32,7 +32,7 @@ public final class LargeColumns implements Encodable {
     }
 
     void removeDroppedTables(Schema schema) {
-        columnIdsByTableId.keySet().removeIf(tableId -> schema.findTable(tableId) == null);
+        columnIdsByTableId.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null);
     }
 
     @Override

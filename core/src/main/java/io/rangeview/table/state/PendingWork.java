@@ -134,7 +134,7 @@ public final class PendingWork implements Encodable {
     }
 
     void removeDroppedTables(Schema schema) {
-        sweepsByTableId.keySet().removeIf(tableId -> schema.findTable(tableId) == null);
+        sweepsByTableId.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null);
         summary = null;
     }
 

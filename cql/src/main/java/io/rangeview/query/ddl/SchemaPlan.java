@@ -31,6 +31,7 @@ import io.rangeview.query.plan.Failures;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.role.Authorizer;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Removals;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.UserType;
@@ -58,7 +59,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
                 execution.attempt(), execution.client().createRequirement(Authorizer.getRequiredGrant(statement)));
         return execution
                 .database()
-                .changeSchema(schema -> checkLimits(applyTo(schema, nowMillis, execution.database())), origin)
+                .changeSchema(schema -> computeNextSchema(schema, nowMillis, execution.database()), origin)
                 .exceptionallyCompose(failure -> Failures.getCause(failure) instanceof QueryException refusal
                                 && refusal.getKind() == QueryException.Kind.ALREADY_EXISTS
                         ? awaitEarlierAttempt(execution).thenCompose(_ -> CompletableFuture.failedFuture(failure))
@@ -68,6 +69,19 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
                         : awaitEarlierAttempt(execution)
                                 .thenCompose(_ -> awaitMaxStaleness(execution))
                                 .thenApply(_ -> QueryResult.Empty.INSTANCE));
+    }
+
+    /** The oldest removals yield to the limits of the schema, so they make no statement fail. */
+    private Schema computeNextSchema(Schema oldSchema, long nowMillis, Database database) {
+        Schema schema = Removals.retainRemovedTables(oldSchema, applyTo(oldSchema, nowMillis, database), nowMillis);
+        checkLimits(schema.replaceRemovals(List.of()));
+        while (!schema.removals().isEmpty()
+                && (schema.tables().size() + schema.listRetainedTables().size() > QueryLimits.MAX_TABLE_COUNT
+                        || Json.encode(schema).length > QueryLimits.MAX_SCHEMA_BYTES)) {
+            schema = schema.replaceRemovals(
+                    schema.removals().subList(1, schema.removals().size()));
+        }
+        return schema;
     }
 
     /** A statement without effect may be the retry of one that was committed, but timed out on a range. */
@@ -169,19 +183,18 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     }
 
     /** A statement that only removes or empties is always allowed. */
-    private Schema checkLimits(Schema schema) {
+    private void checkLimits(Schema schema) {
         if (statement instanceof DropKeyspace
                 || statement instanceof DropTable
                 || statement instanceof SchemaStatement.DropIndex
                 || statement instanceof DropType
                 || statement instanceof Truncate) {
-            return schema;
+            return;
         }
         QueryLimits.checkLimit("the number of keyspaces", schema.keyspaces().size(), QueryLimits.MAX_KEYSPACE_COUNT);
         QueryLimits.checkLimit("the number of tables and views", schema.tables().size(), QueryLimits.MAX_TABLE_COUNT);
         QueryLimits.checkLimit("the schema's size in bytes", estimateTypeBytes(schema), QueryLimits.MAX_SCHEMA_BYTES);
         QueryLimits.checkLimit("the schema's size in bytes", Json.encode(schema).length, QueryLimits.MAX_SCHEMA_BYTES);
-        return schema;
     }
 
     /**

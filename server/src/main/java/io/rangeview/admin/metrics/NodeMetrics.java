@@ -295,6 +295,12 @@ public record NodeMetrics(
     private void addResourceMetrics(MetricSet metrics) {
         Runtime runtime = Runtime.getRuntime();
         metrics.addGauge("disk_used_bytes", "Size of the base and view stores.", status.diskBytes());
+        metrics.addGauge(
+                "disk_retained_bytes",
+                "Estimated size of the dropped and truncated rows that undrop can bring back.",
+                status.retainedBytesByTableId().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum());
         metrics.addGauge("disk_free_bytes", "Free space on the data directory's volume.", status.freeDiskBytes());
         metrics.addGauge(
                 "disk_used_ratio", "Used fraction of the data directory's volume.", status.computeDiskUsedFraction());

@@ -14,6 +14,7 @@ import io.rangeview.admin.MessageResponse;
 import io.rangeview.admin.PreferredSiteRequest;
 import io.rangeview.admin.RangeOverrideRequest;
 import io.rangeview.admin.ReplicationRequest;
+import io.rangeview.admin.UndropRequest;
 import io.rangeview.admin.service.Route.Request;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
@@ -36,12 +37,14 @@ final class AdminRoutes {
     private final ClusterOperations cluster;
     private final BackupOperations backups;
     private final UpgradeOperations upgrade;
+    private final UndropOperations undrops;
 
     AdminRoutes(AdministeredNode node) {
         MetadataAccess metadataAccess = new MetadataAccess(node.getMetadataService());
         this.node = node;
         this.jobs = new JobOperations(metadataAccess);
         this.backups = new BackupOperations(metadataAccess, jobs, node.getBackupStorage());
+        this.undrops = new UndropOperations(node, metadataAccess);
         this.cluster = new ClusterOperations(node, metadataAccess);
         this.upgrade = new UpgradeOperations(node, metadataAccess);
     }
@@ -57,6 +60,10 @@ final class AdminRoutes {
                 createJobStartRoute("/v1/rebuild", JobKind.REBUILD),
                 createPost("/v1/backup", request -> backups.startBackup(request.decodeBody(BackupRequest.class))),
                 createPost("/v1/restore", request -> backups.startRestore(request.decodeBody(BackupRequest.class))),
+                createPost("/v1/undrop", request -> undrops.undropTables(request.decodeBody(UndropRequest.class))),
+                createPost(
+                        "/v1/undrop/release",
+                        request -> undrops.releaseTables(request.decodeBody(UndropRequest.class))),
                 createJobStateRoute("/v1/jobs/{number}/pause", JobState.PAUSED),
                 createJobStateRoute("/v1/jobs/{number}/resume", JobState.RUNNING),
                 createJobStateRoute("/v1/jobs/{number}/cancel", JobState.CANCELLED),

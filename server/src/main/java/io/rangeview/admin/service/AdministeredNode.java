@@ -5,6 +5,7 @@ import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.NodeDescription;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.coordinator.Database;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
@@ -19,6 +20,8 @@ public interface AdministeredNode {
     NodeDescription describeNode();
 
     MetadataService getMetadataService();
+
+    Database getDatabase();
 
     CompletableFuture<NodeStatus> getLocalStatus();
 

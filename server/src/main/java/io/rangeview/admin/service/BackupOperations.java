@@ -71,7 +71,7 @@ final class BackupOperations {
 
     JobStatus startRestore(BackupRequest request) {
         String location = parseLocation(request.location());
-        checkTargetTable(request);
+        checkTargetTable(request.table(), request.targetTable());
         String name = findBackupName(location, request.backup());
         var options = new BackupOptions(location, name, request.table(), request.targetTable(), request.skipViews());
         String fileName = Manifest.getFileName(name);
@@ -128,9 +128,8 @@ final class BackupOperations {
         return location;
     }
 
-    private static void checkTargetTable(BackupRequest request) {
-        String name = request.targetTable();
-        if (name != null && request.table() == null) {
+    static void checkTargetTable(@Nullable String table, @Nullable String name) {
+        if (name != null && table == null) {
             throw new AdminException(HTTP_BAD_REQUEST, "target_table needs the field table");
         }
         if (name != null && (!TABLE_NAME.matcher(name).matches() || name.matches("system(_\\w+)?\\..*"))) {
@@ -163,7 +162,11 @@ final class BackupOperations {
     }
 
     private static <T> T awaitStorage(CompletableFuture<T> future) {
-        MetadataAccess.awaitResult(future.handle((_, _) -> true), "the location did not answer in time");
+        return awaitStep(future, "the location did not answer in time");
+    }
+
+    static <T> T awaitStep(CompletableFuture<T> future, String timeoutMessage) {
+        MetadataAccess.awaitResult(future.handle((_, _) -> true), timeoutMessage);
         if (future.isCompletedExceptionally()) {
             throw new AdminException(
                     HTTP_CONFLICT,

@@ -138,7 +138,8 @@ final class ClusterStatusBuilder {
                         statuses.values().stream().map(NodeStatus::partitions).toList()),
                 Planner.isBalanced(metadata),
                 ClusterHints.listHints(metadata, statuses, Instant.now()),
-                summarizeReplication());
+                summarizeReplication(),
+                UndropOperations.listRetainedTables(metadata.schema(), statuses.values()));
     }
 
     private ClusterStatus.Replication summarizeReplication() {

@@ -221,6 +221,7 @@ class ClusterMonitorTest {
                         true,
                         NodeStatus.ProcessState.UNKNOWN,
                         List.of(),
-                        false));
+                        false,
+                        Map.of()));
     }
 }

@@ -407,6 +407,7 @@ class ClusterStatusBuilderTest {
                         true,
                         NodeStatus.ProcessState.UNKNOWN,
                         List.of(),
-                        isDiskStalled));
+                        isDiskStalled,
+                        Map.of()));
     }
 }

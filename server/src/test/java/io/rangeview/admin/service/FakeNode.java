@@ -20,6 +20,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.coordinator.Database;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.TableLatencies;
@@ -144,7 +145,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 true,
                 NodeStatus.ProcessState.UNKNOWN,
                 List.of(),
-                false);
+                false,
+                Map.of());
     }
 
     @Override
@@ -288,5 +290,10 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CompletableFuture<Void> flushStores() {
         return completedFuture(null);
+    }
+
+    @Override
+    public Database getDatabase() {
+        throw new UnsupportedOperationException();
     }
 }

@@ -191,6 +191,7 @@ final class LargeCluster {
                 true,
                 new NodeStatus.ProcessState("1.2.3", 0, 0, 0),
                 nodeId == 1 ? List.of(new NodeFailure(DOWN_NODE_ID, 60_000, 240_000L)) : List.of(),
-                false);
+                false,
+                Map.of());
     }
 }
