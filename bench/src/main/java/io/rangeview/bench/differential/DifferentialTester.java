@@ -29,6 +29,7 @@ public final class DifferentialTester {
     private static final int THREAD_COUNT = 8;
     private static final int INDEX_QUERIES_PER_WRITE = 3;
     private static final int INDEX_BUILD_SECONDS = 2;
+    private static final String UNINDEXED_PREFIX = "unindexed_";
 
     private final Server firstServer;
     private final Server secondServer;
@@ -36,6 +37,7 @@ public final class DifferentialTester {
     private final AtomicLong requestCount = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final AtomicLong referenceFailureCount = new AtomicLong();
+    private final AtomicLong referenceIndexErrorCount = new AtomicLong();
     private final AtomicLong differenceCount = new AtomicLong();
 
     public DifferentialTester(Server firstServer, Server secondServer, PrintWriter output) {
@@ -58,11 +60,16 @@ public final class DifferentialTester {
             DifferentialTester tester = new DifferentialTester(firstServer, secondServer, output);
             if (arguments.length == 3) {
                 tester.compareScript(Files.readAllLines(Path.of(arguments[2])));
+            } else if (usesIndexes) {
+                try (Server unindexedServer = new Server(parseAddress(arguments[1]), UNINDEXED_PREFIX + keyspace)) {
+                    compareScenarios(arguments, seed -> tester.compareIndexScenario(seed, keyspace, unindexedServer));
+                    unindexedServer.executeStep(Step.ofStatement("DROP KEYSPACE " + UNINDEXED_PREFIX + keyspace));
+                }
+                output.printf(
+                        "%s answers equal those of the reference only without its indexes%n",
+                        tester.referenceIndexErrorCount);
             } else {
-                tester.compareScenarios(
-                        Long.parseLong(arguments[2]),
-                        Integer.parseInt(arguments[3]),
-                        usesIndexes ? seed -> tester.compareIndexScenario(seed, keyspace) : tester::compareScenario);
+                compareScenarios(arguments, tester::compareScenario);
             }
             output.printf(
                     "%s requests, %s refused by both servers, %s failed on the reference, %s differences%n",
@@ -89,7 +96,9 @@ public final class DifferentialTester {
         }
     }
 
-    private static void compareScenarios(long firstSeed, int seedCount, LongConsumer comparison) {
+    private static void compareScenarios(String[] arguments, LongConsumer comparison) {
+        long firstSeed = Long.parseLong(arguments[2]);
+        int seedCount = Integer.parseInt(arguments[3]);
         try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
             LongStream.range(firstSeed, firstSeed + seedCount)
                     .mapToObj(seed -> CompletableFuture.runAsync(() -> comparison.accept(seed), executor))
@@ -100,7 +109,7 @@ public final class DifferentialTester {
 
     /** Ends when a write has different answers, or when the tables differ. In that case it prints all writes so far. */
     private void compareScenario(long seed) {
-        Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
+        Scenario scenario = Scenario.createPortable(seed, EXPIRIES_PER_SCENARIO);
         String location = "seed " + seed;
         List<Step> history = new ArrayList<>(scenario.generateTableDefinitions().stream()
                 .map(Step::ofStatement)
@@ -129,12 +138,14 @@ public final class DifferentialTester {
     }
 
     /** Creates the indexes before the first write or among the writes. Ends when a write has different answers. */
-    private void compareIndexScenario(long seed, String keyspace) {
-        Scenario scenario = new Scenario(seed, EXPIRIES_PER_SCENARIO);
+    private void compareIndexScenario(long seed, String keyspace, Server unindexedServer) {
+        Scenario scenario = Scenario.createPortable(seed, EXPIRIES_PER_SCENARIO);
         IndexGenerator indexes = scenario.createIndexGenerator();
         String location = "seed " + seed;
         Consumer<String> comparison = statement -> compareStep(Step.ofStatement(statement), location);
-        scenario.generateTableDefinitions().forEach(comparison);
+        Consumer<String> tableChange =
+                comparison.andThen(statement -> unindexedServer.executeStep(Step.ofStatement(statement)));
+        scenario.generateTableDefinitions().forEach(tableChange);
         int firstIndexedWrite = seed % 2 == 0 ? 0 : WRITES_PER_SCENARIO / 3;
         for (int index = 0; index < WRITES_PER_SCENARIO; index++) {
             if (index == firstIndexedWrite) {
@@ -149,18 +160,42 @@ public final class DifferentialTester {
             if (!compareStep(write, location)) {
                 break;
             }
+            unindexedServer.executeStep(write);
             write.waitForExpiry();
             for (int count = 0; index >= firstIndexedWrite && count < INDEX_QUERIES_PER_WRITE; count++) {
-                compareStep(indexes.generateQuery(), location);
+                compareIndexQuery(indexes.generateQuery(), location, unindexedServer);
             }
         }
-        scenario.listDropStatements().forEach(comparison);
+        scenario.listDropStatements().forEach(tableChange);
+    }
+
+    /** Cassandra's indexes can lose rows. So the answer that it gives by filtering the same rows without indexes is right too. */
+    private void compareIndexQuery(Step query, String location, Server unindexedServer) {
+        Outcome first = firstServer.executeStep(query);
+        Outcome second = secondServer.executeStep(query);
+        if (!first.isError() && !second.isError() && !first.lines().equals(second.lines())) {
+            String scan = query.statements().getFirst().replace(" ALLOW FILTERING", "") + " ALLOW FILTERING";
+            List<String> scannedLines =
+                    unindexedServer
+                            .executeStep(new Step(query.kind(), List.of(scan), query.isPrepared(), 0))
+                            .lines()
+                            .stream()
+                            .map(line -> line.replace(UNINDEXED_PREFIX, ""))
+                            .toList();
+            if (scannedLines.equals(first.lines())) {
+                referenceIndexErrorCount.incrementAndGet();
+                return;
+            }
+        }
+        compareOutcomes(query, location, first, second);
     }
 
     /** Returns whether both servers gave the same answer. */
     private boolean compareStep(Step step, String location) {
-        Outcome first = firstServer.executeStep(step);
-        Outcome second = secondServer.executeStep(step);
+        return compareOutcomes(step, location, firstServer.executeStep(step), secondServer.executeStep(step));
+    }
+
+    private boolean compareOutcomes(Step step, String location, Outcome first, Outcome second) {
         requestCount.incrementAndGet();
         if (first.lines().equals(second.lines())) {
             refusalCount.addAndGet(first.isRefusal() ? 1 : 0);

@@ -33,7 +33,10 @@ final class IndexGenerator {
     }
 
     List<String> generateDefinitions() {
-        String using = choices.pickText("", " USING 'sai'");
+        // Cassandra has no storage-attached index of blobs.
+        boolean hasBlob = targets.stream()
+                .anyMatch(target -> target.column().type().name().contains("blob"));
+        String using = hasBlob ? "" : choices.pickText("", " USING 'sai'");
         return targets.stream()
                 .map(target -> target.part().isEmpty()
                         ? target.column().name()

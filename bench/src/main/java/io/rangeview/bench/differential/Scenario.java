@@ -24,6 +24,7 @@ public final class Scenario {
     private final List<RandomTable> tables;
     private final int timestampPercent;
     private int remainingExpiryCount;
+    private int onePartitionPercent = 95;
     private int stepCount;
     private int viewCount;
 
@@ -33,6 +34,13 @@ public final class Scenario {
         this.tables = List.of(new RandomTable("first_" + seed, choices), new RandomTable("second_" + seed, choices));
         this.timestampPercent = choices.pickElement(List.of(0, 0, 50, 100));
         this.remainingExpiryCount = maxExpiryCount;
+    }
+
+    /** Returns a scenario without conditional batches of several partitions, which Cassandra refuses. */
+    static Scenario createPortable(long seed, int maxExpiryCount) {
+        Scenario scenario = new Scenario(seed, maxExpiryCount);
+        scenario.onePartitionPercent = 100;
+        return scenario;
     }
 
     /** Returns the statements that create the user types, which all scenarios in a keyspace share. */
@@ -111,7 +119,7 @@ public final class Scenario {
     private List<String> generateStatements(
             int statementCount, boolean isConditional, boolean allowsTimestamps, boolean isExpiring) {
         RandomTable sharedTable = pickTable();
-        boolean isOnePartition = statementCount > 1 && choices.isChosen(isConditional ? 95 : 50);
+        boolean isOnePartition = statementCount > 1 && choices.isChosen(isConditional ? onePartitionPercent : 50);
         List<ValueType.Value> partitionKey = sharedTable.listColumns(RandomColumn.Role.PARTITION_KEY).stream()
                 .filter(_ -> isOnePartition)
                 .map(column -> column.generateValue(choices))
