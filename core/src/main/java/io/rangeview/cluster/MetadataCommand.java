@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
@@ -122,11 +123,15 @@ public sealed interface MetadataCommand
     record RevokePermission(String roleName, Grant grant) implements MetadataCommand {}
 
     /**
-     * Revokes {@code permissions} on {@code keyspace}, or on all keyspaces if that is null. Refused for the last {@link
+     * Revokes {@code permissions} on a resource, named as in a {@link Grant}. Refused for the last {@link
      * Grant#CLUSTER_ADMIN}, and if it removes nothing while a wider grant gives one of them.
      */
     record RevokePermissions(
             String roleName,
             List<Permission> permissions,
-            @Nullable String keyspace) implements MetadataCommand {}
+            @Nullable String keyspace,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String table)
+            implements MetadataCommand {}
 }

@@ -31,7 +31,11 @@ final class Call {
     private boolean isSnapshotExpired;
 
     /** What the call took from {@code limiter}, and when. */
-    record Admission(ConcurrencyLimiter limiter, int permitCount, long startNanos) {}
+    record Admission(
+            ConcurrencyLimiter limiter,
+            int permitCount,
+            long startNanos,
+            @Nullable CallTrace trace) {}
 
     /** The part of a call that depends on the kind of request. */
     interface Operation {

@@ -14,6 +14,8 @@ import io.rangeview.coordinator.read.BucketMerger;
 import io.rangeview.coordinator.read.BucketReader;
 import io.rangeview.coordinator.read.ReferenceMemory;
 import io.rangeview.coordinator.read.ReferenceResolver;
+import io.rangeview.coordinator.trace.TraceRecorder;
+import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
@@ -71,6 +73,7 @@ public final class ClusterDatabase implements Database {
     private final TransactionCoordinator transactions;
     private final SchemaChanger schemaChanger;
     private final BatchGate batchGate;
+    private final TraceStore traces;
     private final MemoryAccounts memory;
     private final BucketMemory bucketMemory;
     private final ReferenceMemory referenceMemory;
@@ -95,6 +98,7 @@ public final class ClusterDatabase implements Database {
                 () -> findClusterTimeMicros().orElse(0),
                 writeRouter);
         this.batchGate = new BatchGate(loop);
+        this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());
         this.memory = firstShard.memory();
         this.bucketMemory = new BucketMemory(memory, loop);
         this.referenceMemory = new ReferenceMemory(
@@ -144,6 +148,11 @@ public final class ClusterDatabase implements Database {
     @Override
     public MemoryAccounts getMemoryAccounts() {
         return memory;
+    }
+
+    @Override
+    public TraceStore findTraceStore() {
+        return traces;
     }
 
     @Override
@@ -232,7 +241,8 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public void scheduleTask(long delayNanos, Runnable task) {
-        loop.schedule(delayNanos, task);
+        TraceRecorder.bindExecutor(boundTask -> loop.schedule(delayNanos, boundTask))
+                .execute(task);
     }
 
     @Override

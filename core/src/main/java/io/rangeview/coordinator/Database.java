@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as the query layer sees it from one node. Thread-safe and non-blocking.
@@ -41,6 +43,11 @@ public interface Database {
     long getLocalNodeId();
 
     MemoryAccounts getMemoryAccounts();
+
+    /** Returns null if the database records no traces. */
+    default @Nullable TraceStore findTraceStore() {
+        return null;
+    }
 
     /** Returns the time on which a majority of the cluster's clocks agree, or none while this node does not know it. */
     OptionalLong findClusterTimeMicros();

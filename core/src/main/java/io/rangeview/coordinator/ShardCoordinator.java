@@ -4,6 +4,7 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.ReplacedValues;
+import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.RetryBudget;
 import io.rangeview.flow.ServiceLimits;
@@ -181,9 +182,13 @@ public final class ShardCoordinator {
             CompletableFuture<?> future) {
         if (limiter.tryAcquirePermits(permitCount, isRefusable)) {
             long startNanos = runtime.getNowNanos();
+            TraceRecorder recorder = TraceRecorder.findCurrent();
+            CallTrace trace = recorder == null ? null : new CallTrace(recorder, environment);
             runtime.loop()
                     .execute(() -> startCall(
-                            range, operationFactory.get(), new Call.Admission(limiter, permitCount, startNanos)));
+                            range,
+                            operationFactory.get(),
+                            new Call.Admission(limiter, permitCount, startNanos, trace)));
         } else {
             environment.counters().increment(Counters.Counter.OVERLOADED_REQUESTS);
             future.completeExceptionally(new RequestException(
@@ -296,6 +301,10 @@ public final class ShardCoordinator {
         } else {
             RangeRequest request = call.getOperation().createRequest(!isWrite && selector.requiresRecentProof(call));
             call.startAttempt(targetId, destinationId, nowNanos);
+            CallTrace trace = call.getAdmission().trace();
+            if (trace != null) {
+                trace.recordAttempt(call);
+            }
             channel.sendRequest(call, request, destinationId);
         }
     }
@@ -310,6 +319,16 @@ public final class ShardCoordinator {
         if (call == null) {
             return;
         }
+        CallTrace trace = call.getAdmission().trace();
+        if (trace == null) {
+            applyReply(call, attempt, reply);
+        } else {
+            trace.recordReply(call, attempt, reply);
+            trace.recorder().runBound(() -> applyReply(call, attempt, reply));
+        }
+    }
+
+    private void applyReply(Call call, int attempt, Reply reply) {
         switch (reply) {
             case Reply.Success success -> {
                 if (!call.getOperation().isWrite()) {

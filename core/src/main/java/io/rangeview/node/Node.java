@@ -4,8 +4,10 @@ import io.rangeview.backup.RemovalMonitor;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.Database;
+import io.rangeview.metrics.SizeEstimate;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.replication.RaftGroup;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.RangeMember;
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
 /** One running node without its client interfaces. It is an ordinary object, so one JVM can run many. Thread-safe. */
 public final class Node {
     private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int SAMPLED_RANGES_PER_SHARD = 2;
     private static final int MAX_HANDOVER_POLLS = 50;
 
     private final NodeEnvironment environment;
@@ -106,6 +109,25 @@ public final class Node {
                     shardResults.forEach(results::putAll);
                     return results;
                 });
+    }
+
+    /** Returns the mean size of a base table in some of this node's ranges. */
+    public CompletableFuture<SizeEstimate> estimateRangeSize(int tableId) {
+        RangeLayout layout = metadataService.getMetadata().getLayout();
+        return this.<List<SizeEstimate>>callShards((shard, future) -> {
+                    List<Integer> ranges = shard.getReplicas().listReplicas().stream()
+                            .limit(SAMPLED_RANGES_PER_SHARD)
+                            .map(BaseReplica::getRange)
+                            .toList();
+                    future.completeAsync(
+                            () -> ranges.stream()
+                                    .map(range ->
+                                            SizeEstimate.sampleRange(environment.baseStore(), tableId, layout, range))
+                                    .toList(),
+                            task -> shard.getRuntime().backgroundWorkers().run(task, () -> {}));
+                })
+                .thenApply(estimates -> SizeEstimate.computeMean(
+                        estimates.stream().flatMap(List::stream).toList()));
     }
 
     /** Returns the latencies of the requests that this node coordinated. It may include tables that were dropped. */

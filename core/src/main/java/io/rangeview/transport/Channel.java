@@ -17,7 +17,8 @@ public enum Channel {
     HEALTH,
     BACKUP,
     STATUS,
-    DISK;
+    DISK,
+    TRACE;
 
     /** Returns whether consensus or flow control depends on the channel, so that a full queue drops its messages last. */
     public boolean isControl() {

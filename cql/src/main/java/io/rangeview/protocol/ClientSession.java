@@ -33,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,13 +199,16 @@ final class ClientSession {
         ClientState checkedClient = pauseMicros == 0
                 ? arrivalClient
                 : arrivalClient.withOrigin(arrivalClient.origin().withSuspectedPause(pauseMicros));
+        TracedRequest trace = TracedRequest.startIfRequested(header, server.database(), arrivalNanos);
+        Supplier<CompletableFuture<?>> statement = () -> server.statements().dispatchRequest(request, checkedClient);
         CompletableFuture<?> outcome = planMemoryQueue.submitRequest(
-                request, header.bodyLength(), () -> server.statements().dispatchRequest(request, checkedClient));
+                request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement));
         outcome.whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
-                finishStatement(header, request, arrivalClient, arrivalNanos, result, failure);
+                finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure);
             } else {
-                loop.execute(() -> finishStatement(header, request, arrivalClient, arrivalNanos, result, failure));
+                loop.execute(
+                        () -> finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure));
             }
         });
     }
@@ -213,6 +218,7 @@ final class ClientSession {
             Message request,
             ClientState arrivalClient,
             long arrivalNanos,
+            @Nullable TracedRequest trace,
             @Nullable Object result,
             @Nullable Throwable failure) {
         int streamId = header.streamId();
@@ -220,30 +226,34 @@ final class ClientSession {
         readWindow.recordResponse(
                 streamId, result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0);
         try {
+            UUID traceId = trace == null
+                    ? null
+                    : trace.finishTrace(
+                            client.address(), server.statements().formatForLog(request, arrivalClient), result);
             Message challenge = failure != null && Failures.getCause(failure) instanceof QueryException.Challenge cause
                     ? requests.startChallenge(request, arrivalClient, cause)
                     : null;
             if (challenge != null) {
                 responses.writeMessage(streamId, challenge);
             } else if (failure != null) {
-                writeFailure(streamId, request, failure);
+                writeFailure(streamId, traceId, request, failure);
             } else if (result instanceof PreparedStatement statement) {
-                responses.writePrepared(streamId, request, statement);
+                responses.writePrepared(streamId, traceId, request, statement);
             } else {
                 if (result instanceof QueryResult.SetKeyspace use) {
                     client = client.withKeyspace(use.keyspace());
                 }
-                responses.writeResult(header, request, (QueryResult) Objects.requireNonNull(result));
+                responses.writeResult(streamId, traceId, request, (QueryResult) Objects.requireNonNull(result));
             }
         } catch (RuntimeException exception) {
-            writeFailure(streamId, request, exception);
+            writeFailure(streamId, null, request, exception);
         } finally {
             usage.removeRequest(header.bodyLength());
         }
         server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
     }
 
-    private void writeFailure(int streamId, Message request, Throwable failure) {
+    private void writeFailure(int streamId, @Nullable UUID traceId, Message request, Throwable failure) {
         Message response = server.statements().describeFailure(request, failure);
         Message sentResponse = isShell ? ErrorResponses.preserveText(response) : response;
         if (response instanceof Error error
@@ -251,7 +261,7 @@ final class ClientSession {
                 && sentError.code != error.code) {
             server.errors().countRefusal(error.code);
         }
-        responses.writeMessage(streamId, sentResponse);
+        responses.writeMessage(streamId, traceId, sentResponse);
     }
 
     private static Message createSupported() {

@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a {@link Database} to Cassandra drivers over native protocol version 4.
+ * Serves a {@link Database} to Cassandra drivers over native protocol versions 4 and 5.
  *
  * <p>Connections run on the node's shard loops, so a request for a range of the same shard changes no thread. A frame
  * passes through {@link FrameSplitter}, {@link ClientConnection} (limits), {@link ClientSession} (handshake) and {@link

@@ -20,6 +20,8 @@ import io.rangeview.query.api.QueryResult;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes response frames. VOID and ROWS, the hot path, go straight into the connection's buffer; the rest use the
@@ -53,12 +55,12 @@ final class ResponseEncoder {
         return version;
     }
 
-    byte[] encodePrepared(int streamId, PreparedStatement statement) {
-        return encodeFrame(streamId, resultMetadata.describeStatement(statement), List.of());
+    byte[] encodePrepared(int streamId, @Nullable UUID traceId, PreparedStatement statement) {
+        return encodeFrame(streamId, traceId, resultMetadata.describeStatement(statement), List.of());
     }
 
-    byte[] encodeFrame(int streamId, Message message, List<String> warnings) {
-        Frame frame = Frame.forResponse(version, streamId, null, Map.of(), warnings, message);
+    byte[] encodeFrame(int streamId, @Nullable UUID traceId, Message message, List<String> warnings) {
+        Frame frame = Frame.forResponse(version, streamId, traceId, Map.of(), warnings, message);
         ByteBuf buffer = frameCodec.encode(frame);
         return ByteBufUtil.getBytes(buffer, 0, buffer.readableBytes(), false);
     }
@@ -68,19 +70,19 @@ final class ResponseEncoder {
     }
 
     /** Leaves {@code queue} without a partial frame if it throws. */
-    void writeRows(int streamId, QueryResult.Rows rows, ResponseQueue queue) {
+    void writeRows(int streamId, @Nullable UUID traceId, QueryResult.Rows rows, ResponseQueue queue) {
         byte[] columns = resultMetadata.getEncodedColumns(rows.columns());
         int estimatedBytes = ESTIMATED_HEADER_BYTES + columns.length + countRowBytes(rows);
-        writeRowsHeader(streamId, rows, columns, queue.getOpenBuffer(estimatedBytes));
+        writeRowsHeader(streamId, traceId, rows, columns, queue.getOpenBuffer(estimatedBytes));
         for (byte[] chunk : rows.chunks()) {
             queue.appendBytes(chunk);
         }
     }
 
     /** Returns the frame that {@link #writeRows} writes. */
-    byte[] encodeRows(int streamId, QueryResult.Rows rows) {
+    byte[] encodeRows(int streamId, @Nullable UUID traceId, QueryResult.Rows rows) {
         ByteBuf header = Unpooled.buffer();
-        writeRowsHeader(streamId, rows, resultMetadata.getEncodedColumns(rows.columns()), header);
+        writeRowsHeader(streamId, traceId, rows, resultMetadata.getEncodedColumns(rows.columns()), header);
         ByteBuffer frame = ByteBuffer.allocate(header.readableBytes() + countRowBytes(rows));
         frame.put(header.nioBuffer());
         rows.chunks().forEach(frame::put);
@@ -88,12 +90,17 @@ final class ResponseEncoder {
     }
 
     /** Writes the frame up to its first row, or nothing if it throws. */
-    private void writeRowsHeader(int streamId, QueryResult.Rows rows, byte[] columns, ByteBuf buffer) {
+    private void writeRowsHeader(
+            int streamId, @Nullable UUID traceId, QueryResult.Rows rows, byte[] columns, ByteBuf buffer) {
         byte[] pagingState = rows.pagingState();
         boolean hasWarnings = !rows.warnings().isEmpty();
         int frameOffset = buffer.writerIndex();
         try {
-            writeResultHeader(streamId, hasWarnings ? FrameFlag.WARNING : 0, 0, buffer);
+            int flags = (hasWarnings ? FrameFlag.WARNING : 0) | (traceId == null ? 0 : FrameFlag.TRACING);
+            writeResultHeader(streamId, flags, 0, buffer);
+            if (traceId != null) {
+                primitives.writeUuid(traceId, buffer);
+            }
             if (hasWarnings) {
                 primitives.writeStringList(rows.warnings(), buffer);
             }

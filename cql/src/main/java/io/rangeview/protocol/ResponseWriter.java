@@ -1,15 +1,14 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
-import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.protocol.codec.FrameCompression;
-import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one connection's responses. Confined to the connection's event loop.
@@ -23,9 +22,6 @@ final class ResponseWriter {
 
     /** The result {@code [applied] = true}. Any larger rows answer a read or a failed condition, which changed nothing. */
     private static final int APPLIED_RESULT_BYTES = Integer.BYTES + 1;
-
-    private static final String TRACING_WARNING =
-            "tracing is not supported; see the node's slow request log and metrics";
 
     private final StatementDispatcher statements;
     private final ErrorCounters errors;
@@ -42,10 +38,14 @@ final class ResponseWriter {
     }
 
     void writeMessage(int streamId, Message message) {
+        writeMessage(streamId, null, message);
+    }
+
+    void writeMessage(int streamId, @Nullable UUID traceId, Message message) {
         if (message instanceof com.datastax.oss.protocol.internal.response.Error error) {
             errors.countError(error.code);
         }
-        writeFrame(streamId, message, List.of());
+        writeFrame(streamId, traceId, message, List.of());
     }
 
     /** Writes {@code message} as the connection's last response. */
@@ -54,56 +54,41 @@ final class ResponseWriter {
         queue.requestClose();
     }
 
-    void writePrepared(int streamId, Message request, PreparedStatement statement) {
-        byte[] frame = format.getEncoder().encodePrepared(streamId, statement);
+    void writePrepared(int streamId, @Nullable UUID traceId, Message request, PreparedStatement statement) {
+        byte[] frame = format.getEncoder().encodePrepared(streamId, traceId, statement);
         if (admitResponse(streamId, request, frame.length)) {
             FrameCompression compression = format.getFrameCompression();
             queue.appendBytes(compression != null ? compression.compressFrame(frame) : frame);
         }
     }
 
-    void writeResult(FrameHeader header, Message request, QueryResult result) {
-        int streamId = header.streamId();
-        if ((header.flags() & FrameFlag.TRACING) != 0) {
-            writeUntracedResult(streamId, request, result);
-            return;
-        }
+    void writeResult(int streamId, @Nullable UUID traceId, Message request, QueryResult result) {
         switch (result) {
+            case QueryResult.Empty _
+            when traceId != null ->
+                writeMessage(streamId, traceId, com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             case QueryResult.Empty _ -> format.getEncoder().writeVoid(streamId, queue);
-            case QueryResult.Rows rows -> writeRows(streamId, request, rows);
-            case QueryResult.SetKeyspace use -> writeMessage(streamId, new SetKeyspace(use.keyspace()));
+            case QueryResult.Rows rows -> writeRows(streamId, traceId, request, rows);
+            case QueryResult.SetKeyspace use -> writeMessage(streamId, traceId, new SetKeyspace(use.keyspace()));
             case QueryResult.SchemaChange change ->
-                writeFrame(streamId, convertSchemaChange(change), change.warnings());
+                writeFrame(streamId, traceId, convertSchemaChange(change), change.warnings());
         }
     }
 
-    /** Writes {@code result} with a warning that the requested trace does not exist. */
-    private void writeUntracedResult(int streamId, Message request, QueryResult result) {
-        List<String> warnings = new ArrayList<>(result.warnings());
-        warnings.add(TRACING_WARNING);
-        switch (result) {
-            case QueryResult.Empty _ ->
-                writeFrame(streamId, com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings);
-            case QueryResult.Rows rows -> writeRows(streamId, request, rows.withWarnings(warnings));
-            case QueryResult.SetKeyspace use -> writeFrame(streamId, new SetKeyspace(use.keyspace()), warnings);
-            case QueryResult.SchemaChange change -> writeFrame(streamId, convertSchemaChange(change), warnings);
-        }
+    private void writeFrame(int streamId, @Nullable UUID traceId, Message message, List<String> warnings) {
+        queue.appendBytes(format.getEncoder().encodeFrame(streamId, traceId, message, warnings));
     }
 
-    private void writeFrame(int streamId, Message message, List<String> warnings) {
-        queue.appendBytes(format.getEncoder().encodeFrame(streamId, message, warnings));
-    }
-
-    private void writeRows(int streamId, Message request, QueryResult.Rows rows) {
+    private void writeRows(int streamId, @Nullable UUID traceId, Message request, QueryResult.Rows rows) {
         int rowBytes = ResponseEncoder.countRowBytes(rows);
         if (!admitResponse(streamId, request, rowBytes)) {
             return;
         }
         FrameCompression compression = format.getFrameCompression();
         if (compression != null && FrameCompression.shouldCompress(rowBytes)) {
-            queue.appendBytes(compression.compressFrame(format.getEncoder().encodeRows(streamId, rows)));
+            queue.appendBytes(compression.compressFrame(format.getEncoder().encodeRows(streamId, traceId, rows)));
         } else {
-            format.getEncoder().writeRows(streamId, rows, queue);
+            format.getEncoder().writeRows(streamId, traceId, rows, queue);
         }
     }
 

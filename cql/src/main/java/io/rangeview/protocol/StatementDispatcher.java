@@ -182,7 +182,7 @@ final class StatementDispatcher {
         }
     }
 
-    private String formatForLog(Message request, ClientState connectionClient) {
+    String formatForLog(Message request, ClientState connectionClient) {
         ClientState client = applyKeyspace(request, connectionClient);
         return switch (request) {
             case StatementRequest statement ->

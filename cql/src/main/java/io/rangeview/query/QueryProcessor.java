@@ -3,6 +3,7 @@ package io.rangeview.query;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.query.api.BatchRequest;
@@ -285,7 +286,7 @@ public final class QueryProcessor {
                 options,
                 client,
                 memory,
-                functionExecutor,
+                TraceRecorder.bindExecutor(functionExecutor),
                 attempt);
     }
 

@@ -67,22 +67,6 @@ class DriverStatementTest {
     }
 
     @Test
-    void executesTracedStatementWithWarning() {
-        for (String text : List.of(INSERT, SELECT)) {
-            SimpleStatement statement = SimpleStatement.newInstance(text);
-
-            assertThat(session.execute(statement).getExecutionInfo().getWarnings())
-                    .isEmpty();
-            assertThat(session.execute(statement.setTracing(true))
-                            .getExecutionInfo()
-                            .getWarnings())
-                    .singleElement()
-                    .asString()
-                    .contains("tracing is not supported");
-        }
-    }
-
-    @Test
     void distinguishesNullFromUnsetValues() {
         PreparedStatement update =
                 session.prepare("UPDATE shop.items SET name = ?, payload = ? WHERE id = ? AND position = ?");

@@ -328,7 +328,8 @@ final class InMemoryDatabase implements Database {
                 updateGrants(
                         revoke.roleName(),
                         grants -> revoke.permissions()
-                                .forEach(permission -> grants.remove(new Grant(permission, revoke.keyspace()))));
+                                .forEach(permission ->
+                                        grants.remove(new Grant(permission, revoke.keyspace(), revoke.table()))));
             default -> throw new IllegalArgumentException("not a role command: " + command);
         };
         publishMetadata();

@@ -183,7 +183,11 @@ final class QueryFixture implements Clock {
         }
 
         @Override
-        public List<Map<String, byte[]>> readRows() {
+        public CompletableFuture<List<Map<String, byte[]>>> fetchRows(Map<String, byte[]> equalities) {
+            return CompletableFuture.completedFuture(readRows());
+        }
+
+        private List<Map<String, byte[]>> readRows() {
             return IntStream.range(0, 10)
                     .mapToObj(number -> number % 2 == 0
                             ? Map.of("number", Values.encodeInt(number), "label", Values.encodeText("even"))

@@ -42,6 +42,11 @@ class RoleTest {
             DELETE FROM books WHERE id = 1    | SELECT ON ALL KEYSPACES        | MODIFY PERMISSION ON KEYSPACE library
             TRUNCATE books                    | READ ON KEYSPACE library       | WRITE ON KEYSPACE library
             DROP TABLE books                  | READ, WRITE ON ALL KEYSPACES   | ALL PERMISSIONS ON KEYSPACE library
+            SELECT * FROM books               | MODIFY ON books                | SELECT ON TABLE library.books
+            DELETE FROM books WHERE id = 1    | SELECT ON books                | MODIFY ON books
+            TRUNCATE books                    | SCHEMA ON books                | MODIFY ON books
+            DROP TABLE books                  | READ, WRITE ON books           | ALL ON books
+            DROP KEYSPACE library             | ADMIN ON books                 | ALL ON KEYSPACE library
             LIST ROLES                        | ADMIN ON KEYSPACE library      | ADMIN ON ALL KEYSPACES
             GRANT READ ON ALL KEYSPACES TO clerk | ALL ON ALL KEYSPACES   | ADMIN ON ALL KEYSPACES
             DROP KEYSPACE other               | SCHEMA ON KEYSPACE library     | SCHEMA ON ALL KEYSPACES
@@ -53,6 +58,22 @@ class RoleTest {
 
         executeAs(QueryFixture.SUPERUSER, "GRANT " + sufficientGrant + " TO clerk");
         executeAs(CLERK, text);
+    }
+
+    @Test
+    void limitsATableGrantToThatTableAndItsViews() {
+        fixture.executeQuery("CREATE TABLE loans (id int PRIMARY KEY, reader int)");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW by_reader AS SELECT * FROM loans"
+                + " WHERE reader IS NOT NULL AND id IS NOT NULL PRIMARY KEY (reader, id)");
+        fixture.executeQuery("GRANT SELECT ON by_reader TO clerk");
+        executeAs(CLERK, "SELECT * FROM by_reader");
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM loans"), Kind.UNAUTHORIZED, "table library.loans");
+
+        executeAs(QueryFixture.SUPERUSER, "REVOKE SELECT ON by_reader FROM clerk");
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM by_reader"), Kind.UNAUTHORIZED, "READ");
+        executeAs(QueryFixture.SUPERUSER, "GRANT SELECT ON loans TO clerk");
+        executeAs(CLERK, "SELECT * FROM by_reader");
+        assertRefused(() -> executeAs(CLERK, "SELECT * FROM books"), Kind.UNAUTHORIZED, "table library.books");
     }
 
     @Test

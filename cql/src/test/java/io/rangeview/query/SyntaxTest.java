@@ -73,7 +73,6 @@ class SyntaxTest {
             CREATE TABLE u (a int PRIMARY KEY) WITH COMPACT STORAGE     | COMPACT STORAGE
             CREATE CUSTOM INDEX ON t (type) USING 'lucene'              | custom index class
             CREATE OR REPLACE FUNCTION f (a int)                        | user-defined functions
-            GRANT SELECT ON TABLE t TO clerk                            | permissions on tables
             GRANT chief TO clerk                                        | granting roles
             """)
     void namesUnsupportedFeature(String text, String feature) {

@@ -17,6 +17,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.protocol.CqlLimits;
 import io.rangeview.protocol.CqlServer;
 import io.rangeview.protocol.CqlServerOptions;
+import io.rangeview.query.system.SizeEstimatesTable;
 import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.query.system.ViewStatusTable;
 import io.rangeview.runtime.DescriptorBudget;
@@ -360,7 +361,9 @@ final class NodeInstance {
                 .withLimits(limits)
                 .withLeaderRouting(configuration.isLeaderRoutingEnabled())
                 .withSlowRequestThreshold(configuration.slowRequestThreshold())
-                .withExtraTables(List.of(new ViewStatusTable(viewStatusSource)));
+                .withExtraTables(List.of(
+                        new ViewStatusTable(viewStatusSource),
+                        new SizeEstimatesTable(node.getDatabase(), node::estimateRangeSize).createTable()));
         if (security != null) {
             options = options.withSslContext(security.cql())
                     .withLoginRequired(true)

@@ -3,7 +3,10 @@ package io.rangeview.cli.shell;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.ExecutionInfo;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.TraceEvent;
 import com.datastax.oss.driver.api.core.metadata.Metadata;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.console.FailureMessages;
@@ -12,6 +15,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -24,6 +29,7 @@ public final class CqlShell {
               DESCRIBE NAME         print the definition of a keyspace, table or view; SCHEMA prints all
               EXPAND [ON | OFF]     print each row as a list of columns
               PAGING [ON | OFF]     at the prompt, pause after every 100 rows
+              TRACING [ON | OFF]    show the replicas and times of each statement
               HELP                  show this text
               EXIT                  leave the shell (also QUIT or Ctrl-D)""";
 
@@ -33,6 +39,7 @@ public final class CqlShell {
     private final PrintWriter output;
     private final ResultPrinter printer;
     private DefaultConsistencyLevel consistencyLevel = DefaultConsistencyLevel.LOCAL_QUORUM;
+    private boolean isTracing;
     private boolean isExitRequested;
 
     /** A statement failed, and the statements after it were not executed. */
@@ -115,7 +122,8 @@ public final class CqlShell {
             case "DESCRIBE", "DESC" -> printer.printDescription(session.executeAsync(text));
             case "EXPAND" -> printer.setExpanded(updateSwitch("EXPAND", argument, printer.isExpanded()));
             case "PAGING" -> printer.setPaged(updateSwitch("PAGING", argument, printer.isPaged()));
-            case "CAPTURE", "LOGIN", "SERIAL", "SHOW", "TRACING" ->
+            case "TRACING" -> isTracing = updateSwitch("TRACING", argument, isTracing);
+            case "CAPTURE", "LOGIN", "SERIAL", "SHOW" ->
                 throw new IllegalArgumentException(words[0] + " is a cqlsh command; HELP lists this shell's commands");
             case "COPY" ->
                 throw new IllegalArgumentException("COPY is a cqlsh command; use rangeview import or export");
@@ -123,11 +131,26 @@ public final class CqlShell {
                 throw new IllegalArgumentException("SOURCE is a cqlsh command; use rangeview shell -f FILE");
             default -> {
                 SimpleStatement statement = SimpleStatement.newInstance(text).setConsistencyLevel(consistencyLevel);
-                printer.printResult(session.executeAsync(statement));
+                CompletionStage<AsyncResultSet> firstPage = session.executeAsync(statement.setTracing(isTracing));
+                printer.printResult(firstPage);
+                if (isTracing) {
+                    printTrace(firstPage.toCompletableFuture().join().getExecutionInfo());
+                }
             }
         }
         if (output.checkError()) {
             throw new CommandException(FailureMessages.OUTPUT_FAILURE);
+        }
+    }
+
+    private void printTrace(ExecutionInfo execution) {
+        for (TraceEvent event : execution.getQueryTrace().getEvents()) {
+            output.printf(
+                    Locale.ROOT,
+                    "%9.3f ms  %s  %s%n",
+                    event.getSourceElapsedMicros() / 1000.0,
+                    Objects.requireNonNull(event.getSourceAddress()).getHostString(),
+                    event.getActivity());
         }
     }
 

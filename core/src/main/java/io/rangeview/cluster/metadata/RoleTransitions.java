@@ -9,7 +9,6 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
-import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,9 +53,8 @@ record RoleTransitions(MetadataDraft draft) {
 
     CommandResult grantPermission(GrantPermission command) {
         Grant grant = command.grant();
-        String keyspace = grant.keyspace();
-        if (keyspace != null && draft.schema.findKeyspace(keyspace) == null) {
-            return CommandResult.createRefusal("keyspace " + keyspace + " does not exist");
+        if (!grant.hasResourceIn(draft.schema)) {
+            return CommandResult.createRefusal(grant.describeResource() + " does not exist");
         }
         return changeRole(
                 command.roleName(),
@@ -77,8 +75,9 @@ record RoleTransitions(MetadataDraft draft) {
         String keyspace = command.keyspace();
         Role role = draft.getMetadata().findRole(command.roleName());
         if (role != null && removePermissions(role, command).equals(role.grants())) {
-            if (keyspace != null && draft.schema.findKeyspace(keyspace) == null) {
-                return CommandResult.createRefusal("keyspace " + keyspace + " does not exist");
+            Grant resource = new Grant(Permission.ADMIN, keyspace, command.table());
+            if (!resource.hasResourceIn(draft.schema)) {
+                return CommandResult.createRefusal(resource.describeResource() + " does not exist");
             }
             for (Permission permission : command.permissions()) {
                 boolean appliesToResource = keyspace == null || permission != Permission.MONITOR;
@@ -87,38 +86,47 @@ record RoleTransitions(MetadataDraft draft) {
                             + " permission through " + (role.isSuperuser() ? Permission.ADMIN : permission)
                             + " ON ALL KEYSPACES; revoke that instead");
                 }
+                if (permission != Permission.MONITOR
+                        && command.table() != null
+                        && role.hasPermission(permission, keyspace)) {
+                    return CommandResult.createRefusal("role " + role.name() + " would keep the " + permission
+                            + " permission through its grant ON KEYSPACE " + keyspace + "; revoke that instead");
+                }
+            }
+            Grant baseGrant = new Grant(Permission.READ, keyspace, command.table()).toBaseTable(draft.schema);
+            if (command.table() != null
+                    && command.permissions().contains(Permission.READ)
+                    && role.hasGrant(baseGrant)) {
+                return CommandResult.createRefusal("role " + role.name() + " would keep the READ permission through "
+                        + baseGrant.formatGrant() + "; revoke that instead");
             }
         }
         return changeRole(command.roleName(), oldRole -> replaceGrants(oldRole, removePermissions(oldRole, command)));
     }
 
-    /** {@code ADMIN} on one keyspace allows exactly {@code READ}, {@code WRITE} and {@code SCHEMA}, so it is split into those. */
+    /** {@code ADMIN} on one keyspace or table allows exactly {@code READ}, {@code WRITE} and {@code SCHEMA}, so it is split into those. */
     private static List<Grant> removePermissions(Role role, RevokePermissions command) {
         String keyspace = command.keyspace();
         Set<Grant> grants = new LinkedHashSet<>(role.grants());
         if (keyspace != null
                 && !command.permissions().contains(Permission.ADMIN)
-                && grants.remove(new Grant(Permission.ADMIN, keyspace))) {
+                && grants.remove(new Grant(Permission.ADMIN, keyspace, command.table()))) {
             for (Permission permission : List.of(Permission.READ, Permission.WRITE, Permission.SCHEMA)) {
-                grants.add(new Grant(permission, keyspace));
+                grants.add(new Grant(permission, keyspace, command.table()));
             }
         }
-        command.permissions().forEach(permission -> grants.remove(new Grant(permission, keyspace)));
+        command.permissions().forEach(permission -> grants.remove(new Grant(permission, keyspace, command.table())));
         return List.copyOf(grants);
     }
 
-    /** Keeps a later keyspace of the same name from inheriting grants. */
-    void revokeGrantsOnDroppedKeyspaces(Schema oldSchema) {
-        for (Keyspace keyspace : oldSchema.keyspaces()) {
-            if (draft.schema.findKeyspace(keyspace.name()) != null) {
-                continue;
-            }
-            for (Role role : draft.roles) {
-                draft.roles = replaceGrants(
-                        role,
-                        role.grants().stream()
-                                .filter(grant -> !keyspace.name().equals(grant.keyspace()))
-                                .toList());
+    /** Keeps a later keyspace or table of the same name from inheriting grants. */
+    void revokeGrantsOnDroppedResources(Schema oldSchema) {
+        for (Role role : draft.roles) {
+            List<Grant> remainingGrants = role.grants().stream()
+                    .filter(grant -> grant.hasResourceIn(draft.schema) || !grant.hasResourceIn(oldSchema))
+                    .toList();
+            if (remainingGrants.size() < role.grants().size()) {
+                draft.roles = replaceGrants(role, remainingGrants);
             }
         }
     }

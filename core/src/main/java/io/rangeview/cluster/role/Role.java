@@ -41,11 +41,12 @@ public record Role(
 
     /** Returns whether this role has {@code permission} on {@code keyspace}, or on all keyspaces if that is null. */
     public boolean hasPermission(Permission permission, @Nullable String keyspace) {
+        return hasGrant(new Grant(permission, keyspace));
+    }
+
+    public boolean hasGrant(Grant requiredGrant) {
         for (Grant grant : grants) {
-            boolean coversPermission = grant.permission() == permission || grant.permission() == Permission.ADMIN;
-            boolean coversKeyspace =
-                    grant.keyspace() == null || grant.keyspace().equals(keyspace);
-            if (coversPermission && coversKeyspace) {
+            if (grant.coversGrant(requiredGrant)) {
                 return true;
             }
         }

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator.read;
 
+import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
@@ -58,7 +59,9 @@ public final class BucketMemory {
     /** Runs {@code read} while {@code byteCount} bytes are reserved, or fails as overloaded. */
     <T> CompletableFuture<T> runWithReservation(long byteCount, Supplier<CompletableFuture<T>> read) {
         return reservations.runTask(
-                reservations.reserveBytes(byteCount, loop, this::createRefusal).thenRunAsync(() -> {}, loop),
+                reservations
+                        .reserveBytes(byteCount, loop, this::createRefusal)
+                        .thenRunAsync(() -> {}, TraceRecorder.bindExecutor(loop)),
                 byteCount,
                 read);
     }

@@ -3,6 +3,7 @@ package io.rangeview.coordinator.read;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.coordinator.message.RangeRequest;
+import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotRetention;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class ReferenceResolver {
     private static final int MAX_CURRENT_ROW_BYTES = 4 << 20;
 
     private final EventLoop loop;
+    private final Executor executor;
     private final NodeSelector nodeSelector;
     private final RangeReader rangeReader;
     private final ReferenceMemory memory;
@@ -78,6 +81,7 @@ public final class ReferenceResolver {
             Table baseTable,
             ReadRequest request) {
         this.loop = loop;
+        this.executor = TraceRecorder.bindExecutor(loop);
         this.nodeSelector = nodeSelector;
         this.rangeReader = rangeReader;
         this.memory = memory;
@@ -104,7 +108,7 @@ public final class ReferenceResolver {
     private CompletableFuture<@Nullable ReadResult> handleViewResult(ReadResult viewResult, int viewRowLimit) {
         if (viewResult.hasBaseReferences()) {
             return CompletableFuture.completedFuture(viewResult)
-                    .thenComposeAsync(result -> reserveAndResolveRows(result, viewRowLimit), loop);
+                    .thenComposeAsync(result -> reserveAndResolveRows(result, viewRowLimit), executor);
         }
         // In step 3, the view may have lost its references meanwhile. Such a result has no keys at which to truncate
         // it.
@@ -127,7 +131,7 @@ public final class ReferenceResolver {
                                 viewResult,
                                 viewRowLimit,
                                 valueBytes),
-                        loop);
+                        executor);
     }
 
     private CompletableFuture<@Nullable ReadResult> resolveRows(
@@ -218,7 +222,7 @@ public final class ReferenceResolver {
             ReferencingRow row, RangeRequest baseRequest, Consumer<ReadResult> replyHandler) {
         return rangeReader
                 .startRead(getBaseRange(row), baseRequest)
-                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), loop);
+                .thenAcceptAsync(reply -> replyHandler.accept(requireNonNull(reply)), executor);
     }
 
     private static long countValueBytes(ReferencingRow row) {

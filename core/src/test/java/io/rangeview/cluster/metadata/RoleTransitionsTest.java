@@ -6,6 +6,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand.CreateRole;
 import io.rangeview.cluster.MetadataCommand.DropRole;
+import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermissions;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
 import io.rangeview.cluster.role.Grant;
@@ -13,6 +14,7 @@ import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,13 +66,47 @@ class RoleTransitionsTest {
                 .isEqualTo(CommandResult.ACCEPTED);
     }
 
+    @Test
+    void grantOnATableEndsWithThatTable() {
+        Schema schema = cluster.getMetadata().schema();
+        Grant tableGrant = new Grant(Permission.READ, "freight", getView().name());
+        createRole(tableGrant, SCHEMA_GRANT);
+
+        cluster.submit(new UpdateSchema(schema.version(), schema.withTables(List.of())));
+
+        assertThat(cluster.getMetadata().findRole("app").grants()).containsExactly(SCHEMA_GRANT);
+        assertThat(cluster.submit(new GrantPermission("app", tableGrant)).message())
+                .contains("does not exist");
+    }
+
+    @Test
+    void revocationOnAViewIsRefusedIfItsBaseTableOrKeyspaceCoversIt() {
+        String viewName = getView().name();
+        String baseName = cluster.getMetadata().schema().getBaseTable(getView()).name();
+        createRole(new Grant(Permission.READ, "freight", baseName), SCHEMA_GRANT);
+
+        assertThat(cluster.submit(new RevokePermissions("app", List.of(Permission.READ), "freight", viewName))
+                        .message())
+                .contains("READ ON TABLE freight." + baseName);
+        assertThat(cluster.submit(new RevokePermissions("app", List.of(Permission.SCHEMA), "freight", viewName))
+                        .message())
+                .contains("ON KEYSPACE freight");
+    }
+
+    private Table getView() {
+        return cluster.getMetadata().schema().tables().stream()
+                .filter(Table::isView)
+                .findAny()
+                .orElseThrow();
+    }
+
     private Role createRole(Grant... grants) {
         cluster.submit(new CreateRole(new Role("app", null, List.of(grants), false)));
         return cluster.getMetadata().findRole("app");
     }
 
     private CommandResult revokePermissions(String keyspace, Permission... permissions) {
-        return cluster.submit(new RevokePermissions("app", List.of(permissions), keyspace));
+        return cluster.submit(new RevokePermissions("app", List.of(permissions), keyspace, null));
     }
 
     private CommandResult changeSchema(@Nullable RoleRequirement requirement) {

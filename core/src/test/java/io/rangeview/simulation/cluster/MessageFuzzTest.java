@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -176,6 +177,10 @@ final class MessageFuzzTest {
         cluster.getMachine(1).getDisk().setLatencyNanos(Duration.ofMillis(1).toNanos());
         cluster.getMachine(1).setDiskUsage(DiskUsage.UNLIMITED);
         cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        UUID traceId = new UUID(1, cluster.getMachine(1).getDisk().getNodeId());
+        cluster.getMachine(0).callNode(node -> {
+            var _ = node.getDatabase().findTraceStore().fetchTrace(traceId);
+        });
         awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
         // It verifies the files, and then fails because the table exists.
         awaitJob(cluster, startJob(cluster, JobKind.RESTORE, WHOLE_BACKUP));

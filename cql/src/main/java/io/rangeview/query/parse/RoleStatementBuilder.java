@@ -48,7 +48,7 @@ final class RoleStatementBuilder {
         return new RoleStatement.DropRole(buildRoleName(context.roleName()), context.ifExists() != null);
     }
 
-    static RoleStatement buildChangeGrants(CqlParser.ChangeGrantContext context) {
+    static RoleStatement buildChangeGrants(CqlParser.ChangeGrantContext context, ExpressionBuilder expressions) {
         boolean isRevocation = context.REVOKE() != null;
         if (isRevocation != (context.FROM() != null)) {
             throw createInvalid("expected GRANT with TO, or REVOKE with FROM");
@@ -57,19 +57,19 @@ final class RoleStatementBuilder {
         if (resource == null) {
             throw createUnsupported("granting roles to roles; grant permissions ON KEYSPACE");
         }
-        if (resource.tableName() != null) {
-            throw createUnsupported("permissions on tables; grant them ON KEYSPACE or ON ALL KEYSPACES");
-        }
+        TableName table = resource.tableName() == null ? null : expressions.buildTableName(resource.tableName());
         String keyspace = resource.keyspace == null ? null : buildIdentifier(resource.keyspace);
         Set<Permission> permissions = EnumSet.noneOf(Permission.class);
         for (CqlParser.PermissionContext permission : context.permission()) {
             permissions.addAll(buildPermissions(permission, isRevocation));
         }
-        if (keyspace != null && !isRevocation && permissions.contains(Permission.MONITOR)) {
+        if (resource.KEYSPACES() == null && !isRevocation && permissions.contains(Permission.MONITOR)) {
             throw createInvalid("MONITOR applies to the whole cluster; grant it ON ALL KEYSPACES");
         }
         List<Grant> grants = permissions.stream()
-                .map(permission -> new Grant(permission, keyspace))
+                .map(permission -> table == null
+                        ? new Grant(permission, keyspace)
+                        : new Grant(permission, table.keyspace(), table.name()))
                 .toList();
         return new RoleStatement.ChangeGrants(buildRoleName(context.roleName()), grants, isRevocation);
     }

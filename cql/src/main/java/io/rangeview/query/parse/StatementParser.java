@@ -82,7 +82,7 @@ public final class StatementParser {
             case CqlParser.CreateRoleContext role -> RoleStatementBuilder.buildCreateRole(role);
             case CqlParser.AlterRoleContext role -> RoleStatementBuilder.buildAlterRole(role);
             case CqlParser.DropRoleContext role -> RoleStatementBuilder.buildDropRole(role);
-            case CqlParser.ChangeGrantContext grant -> RoleStatementBuilder.buildChangeGrants(grant);
+            case CqlParser.ChangeGrantContext grant -> RoleStatementBuilder.buildChangeGrants(grant, expressions);
             case CqlParser.ListRolesContext list -> RoleStatementBuilder.buildListRoles(list);
             default -> new SchemaStatementBuilder(expressions).buildStatement(tree.getChild(0));
         };

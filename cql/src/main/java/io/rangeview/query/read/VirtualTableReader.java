@@ -28,11 +28,12 @@ record VirtualTableReader(CompiledSelect select, VirtualTable table) {
     }
 
     CompletableFuture<QueryResult> readPage(Execution execution) {
-        return table.refresh().thenApplyAsync(_ -> buildPage(execution), select.getRowExecutor(execution));
+        return table.fetchRows(select.restrictions.evaluateEqualityFilters(execution.scope()))
+                .thenApplyAsync(tableRows -> buildPage(execution, tableRows), select.getRowExecutor(execution));
     }
 
-    private QueryResult buildPage(Execution execution) {
-        List<List<byte @Nullable []>> rows = selectRows(execution.scope());
+    private QueryResult buildPage(Execution execution, List<Map<String, byte[]>> tableRows) {
+        List<List<byte @Nullable []>> rows = selectRows(execution.scope(), tableRows);
         QueryOptions options = execution.options();
         byte[] state = options.pagingState();
         int offset = state == null ? 0 : getOffset(PagingState.decodeState(state, select.table), rows);
@@ -75,10 +76,10 @@ record VirtualTableReader(CompiledSelect select, VirtualTable table) {
     }
 
     /** Returns the rows of all pages. */
-    private List<List<byte @Nullable []>> selectRows(Scope scope) {
+    private List<List<byte @Nullable []>> selectRows(Scope scope, List<Map<String, byte[]>> tableRows) {
         RowList output = new RowList(select.limit.evaluateLimit(scope), new ArrayList<>());
         RowProcessor processor = new RowProcessor(select, scope, PartitionProgress.NONE, output);
-        List<Map<String, byte[]>> rows = new ArrayList<>(table.readRows());
+        List<Map<String, byte[]>> rows = new ArrayList<>(tableRows);
         if (select.limitsPartitions() || select.grouping.kind() == Grouping.Kind.KEY_PREFIX) {
             rows.sort(this::comparePrimaryKeys);
         }

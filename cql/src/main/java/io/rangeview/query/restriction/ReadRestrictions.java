@@ -3,6 +3,7 @@ package io.rangeview.query.restriction;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Relation;
+import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
@@ -85,6 +86,20 @@ public record ReadRestrictions(
     /** Returns whether an index selects the rows. The rows of given partitions are filtered instead, which waits for no proof. */
     public boolean usesIndex() {
         return !indexedFilters.isEmpty() && !keys.hasPartitionKey();
+    }
+
+    /** Returns the operand of each filter that is an {@code =}, by its name, which for a whole column is the column's. */
+    public Map<String, byte[]> evaluateEqualityFilters(Scope scope) {
+        Map<String, byte[]> operands = new HashMap<>();
+        for (RowFilter filter : filters) {
+            if (filter.operator() == Operator.EQUAL) {
+                Equality equality = filter.alternatives();
+                equality.evaluateTuples(scope)
+                        .forEach(tuple ->
+                                operands.put(equality.columns().getFirst().name(), tuple.getFirst()));
+            }
+        }
+        return operands;
     }
 
     public boolean restrictsColumnOfKind(ColumnKind kind) {

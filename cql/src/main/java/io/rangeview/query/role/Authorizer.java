@@ -11,6 +11,7 @@ import io.rangeview.query.parse.BatchStatement;
 import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
+import io.rangeview.query.parse.TableName;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.runtime.ClusterClock;
 import java.util.Set;
@@ -34,8 +35,7 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
             case Statement.Use _, Statement.Describe _ -> {}
             case Statement.Select select
             when publicKeyspaces.contains(select.table().keyspace()) -> {}
-            case Statement.Select select ->
-                checkPermission(role, Permission.READ, select.table().keyspace());
+            case Statement.Select select -> checkRead(role, select.table());
             case WriteStatement write -> checkWrite(role, write);
             case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write));
             case SchemaStatement change -> checkGrant(role, getRequiredGrant(change));
@@ -44,9 +44,25 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
     }
 
     public static Grant getRequiredGrant(SchemaStatement statement) {
-        return new Grant(
-                statement instanceof SchemaStatement.Truncate ? Permission.WRITE : Permission.SCHEMA,
-                statement.keyspace());
+        return switch (statement) {
+            case SchemaStatement.Truncate truncate -> createGrant(Permission.WRITE, truncate.table());
+            case SchemaStatement.AlterTable alter -> createGrant(Permission.SCHEMA, alter.table());
+            case SchemaStatement.AlterView alter -> createGrant(Permission.SCHEMA, alter.table());
+            case SchemaStatement.DropTable drop -> createGrant(Permission.SCHEMA, drop.table());
+            default -> new Grant(Permission.SCHEMA, statement.keyspace());
+        };
+    }
+
+    private static Grant createGrant(Permission permission, TableName table) {
+        return new Grant(permission, table.keyspace(), table.name());
+    }
+
+    /** As in Cassandra, a role that may read a table may read its views. */
+    private void checkRead(Role role, TableName name) {
+        Grant grant = createGrant(Permission.READ, name);
+        if (!role.hasGrant(grant)) {
+            checkGrant(role, grant.toBaseTable(database.getMetadata().schema()));
+        }
     }
 
     /** Returns null for a change of the client's own password, which needs no grant. */
@@ -58,16 +74,20 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
     }
 
     private static void checkGrant(Role role, @Nullable Grant grant) {
-        if (grant != null) {
-            checkPermission(role, grant.permission(), grant.keyspace());
+        if (grant != null && !role.hasGrant(grant)) {
+            String scope = grant.table() == null ? "" : "keyspace " + grant.keyspace() + " or on ";
+            throw new QueryException.MissingMetadata(
+                    QueryException.Kind.UNAUTHORIZED,
+                    "role " + role.name() + " has no " + grant.permission() + " permission on " + scope
+                            + grant.describeResource());
         }
     }
 
     /** A conditional write returns stored values. */
     private static void checkWrite(Role role, WriteStatement write) {
-        checkPermission(role, Permission.WRITE, write.table().keyspace());
+        checkGrant(role, createGrant(Permission.WRITE, write.table()));
         if (write.condition() != null) {
-            checkPermission(role, Permission.READ, write.table().keyspace());
+            checkGrant(role, createGrant(Permission.READ, write.table()));
         }
     }
 
@@ -93,14 +113,5 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
                             + " ms ahead of this node's clock, and " + RoleSnapshot.UNCONFIRMED_CAUSE);
         }
         return role;
-    }
-
-    private static void checkPermission(Role role, Permission permission, @Nullable String keyspace) {
-        if (!role.hasPermission(permission, keyspace)) {
-            String resource = keyspace == null ? "all keyspaces" : "keyspace " + keyspace;
-            throw new QueryException.MissingMetadata(
-                    QueryException.Kind.UNAUTHORIZED,
-                    "role " + role.name() + " has no " + permission + " permission on " + resource);
-        }
     }
 }

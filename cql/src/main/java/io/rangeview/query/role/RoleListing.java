@@ -32,7 +32,7 @@ final class RoleListing {
 
     private static byte[] encodeRow(Role role) {
         List<byte[]> grants = role.grants().stream()
-                .map(RoleListing::formatGrant)
+                .map(Grant::formatGrant)
                 .sorted()
                 .map(Values::encodeText)
                 .toList();
@@ -46,11 +46,6 @@ final class RoleListing {
             writer.writeInt(value.length).writeRaw(value);
         }
         return writer.toByteArray();
-    }
-
-    private static String formatGrant(Grant grant) {
-        return grant.permission()
-                + (grant.keyspace() == null ? " ON ALL KEYSPACES" : " ON KEYSPACE " + grant.keyspace());
     }
 
     private static ColumnSpecification createColumn(String name, CqlType type) {

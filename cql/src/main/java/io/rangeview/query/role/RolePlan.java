@@ -90,7 +90,11 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                     change.grants().stream().map(Grant::permission).toList();
             return submitCommand(
                     execution,
-                    new MetadataCommand.RevokePermissions(change.roleName(), permissions, keyspace),
+                    new MetadataCommand.RevokePermissions(
+                            change.roleName(),
+                            permissions,
+                            keyspace,
+                            change.grants().getFirst().table()),
                     _ -> false);
         }
         if (keyspace != null) {

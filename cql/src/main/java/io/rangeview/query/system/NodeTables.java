@@ -51,13 +51,7 @@ final class NodeTables {
                         .addClustering("int", "peer_port")
                         .addRegular("inet", "native_address", "preferred_ip")
                         .addRegular("int", "native_port", "preferred_port")
-                        .buildTable(() -> readPeerRows(true)),
-                // Bulk readers query it to choose their splits.
-                new SystemTableBuilder(KEYSPACE, "size_estimates")
-                        .addPartitionKey("text", "keyspace_name")
-                        .addClustering("text", "table_name", "range_start", "range_end")
-                        .addRegular("bigint", "mean_partition_size", "partitions_count")
-                        .buildEmptyTable());
+                        .buildTable(() -> readPeerRows(true)));
     }
 
     private static SystemTableBuilder defineNodeTable(String name) {

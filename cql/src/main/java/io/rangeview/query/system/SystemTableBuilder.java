@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,25 +22,18 @@ final class SystemTableBuilder {
     private final List<Column> columns = new ArrayList<>();
     private @Nullable Database refreshedDatabase;
 
-    private record SystemTable(
-            Table table,
-            Supplier<List<SystemRow>> rowSource,
-            @Nullable Database refreshedDatabase) implements VirtualTable {
+    private record SystemTable(Table table, Function<Map<String, byte[]>, CompletableFuture<List<SystemRow>>> rowSource)
+            implements VirtualTable {
         @Override
         public Table getTable() {
             return table;
         }
 
         @Override
-        public CompletableFuture<Void> refresh() {
-            return refreshedDatabase == null
-                    ? CompletableFuture.completedFuture(null)
-                    : MetadataRefresh.tryRefresh(refreshedDatabase);
-        }
-
-        @Override
-        public List<Map<String, byte[]>> readRows() {
-            return rowSource.get().stream().map(SystemRow::getValues).toList();
+        public CompletableFuture<List<Map<String, byte[]>>> fetchRows(Map<String, byte[]> equalities) {
+            return rowSource
+                    .apply(equalities)
+                    .thenApply(rows -> rows.stream().map(SystemRow::getValues).toList());
         }
     }
 
@@ -75,7 +69,15 @@ final class SystemTableBuilder {
     }
 
     VirtualTable buildTable(Supplier<List<SystemRow>> rowSource) {
-        return new SystemTable(buildDefinition(), rowSource, refreshedDatabase);
+        Database database = refreshedDatabase;
+        return buildFetchedTable(_ -> database == null
+                ? CompletableFuture.completedFuture(rowSource.get())
+                : MetadataRefresh.tryRefresh(database).thenApply(_ -> rowSource.get()));
+    }
+
+    /** See {@link VirtualTable#fetchRows}. */
+    VirtualTable buildFetchedTable(Function<Map<String, byte[]>, CompletableFuture<List<SystemRow>>> rowSource) {
+        return new SystemTable(buildDefinition(), rowSource);
     }
 
     VirtualTable buildEmptyTable() {

@@ -2,6 +2,7 @@ package io.rangeview.query.system;
 
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.query.api.VirtualTable;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -25,6 +26,10 @@ public final class SystemTables {
         List<VirtualTable> tables = new ArrayList<>(new NodeTables(database, bindAddress).createTables());
         tables.addAll(
                 new SchemaTables(database, isLeaderRoutingEnabled ? 1 : ReplicaLayout.VIEW_SLOT_COUNT).createTables());
+        TraceStore traces = database.findTraceStore();
+        if (traces != null) {
+            tables.addAll(new TraceTables(database, traces).createTables());
+        }
         tables.addAll(extraTables);
         tables.addAll(VirtualSchemaTables.createTables(database, tables));
         return List.copyOf(tables);

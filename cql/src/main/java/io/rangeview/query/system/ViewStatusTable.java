@@ -28,13 +28,11 @@ public final class ViewStatusTable implements VirtualTable {
     }
 
     @Override
-    public CompletableFuture<Void> refresh() {
-        return source.refreshViews();
-    }
-
-    @Override
-    public List<Map<String, byte[]>> readRows() {
-        return source.listViews().stream().map(ViewStatusTable::encodeRow).toList();
+    public CompletableFuture<List<Map<String, byte[]>>> fetchRows(Map<String, byte[]> equalities) {
+        return source.refreshViews()
+                .thenApply(_ -> source.listViews().stream()
+                        .map(ViewStatusTable::encodeRow)
+                        .toList());
     }
 
     private static Map<String, byte[]> encodeRow(ViewStatusSource.ViewStatus view) {
