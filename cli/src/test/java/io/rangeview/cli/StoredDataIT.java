@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.storage.range.RangeDirectories;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,6 +36,11 @@ class StoredDataIT {
             assertRecordedAnswers(cluster);
             runAsAdmin(cluster, "repair", "--dry-run").assertSuccess();
             assertRecordedRole(cluster);
+
+            var client = cluster.createClient();
+            cluster.waitUntil(
+                    "the cluster has finalized the upgrade by itself",
+                    () -> client.getUpgradeStatus().activeFeatureVersion() == FeatureVersions.SUPPORTED.latest());
 
             // The second start reads what the first one has migrated, and moves it to range stores.
             cluster.runClusterCommand("stop").assertSuccess();

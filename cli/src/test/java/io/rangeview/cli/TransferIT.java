@@ -284,10 +284,34 @@ class TransferIT {
     }
 
     @Test
+    void importReplacesCountersAndBackupKeepsThem() throws IOException {
+        session.execute(
+                "CREATE TABLE k.counts (id int, day int, total counter STATIC, hits counter, misses counter, PRIMARY KEY (id, day))");
+        session.execute("UPDATE k.counts SET hits = hits + 5, total = total - 2 WHERE id = 1 AND day IN (1, 2)");
+        session.execute("UPDATE k.counts SET total = total + 9223372036854775807 WHERE id = 2");
+        List<String> expectedRows = readEncodedRows("SELECT * FROM k.counts");
+        Path file = directory.resolve("counts.csv");
+        runCommand("export", "--table=k.counts", file).assertSuccess();
+        session.execute("TRUNCATE k.counts");
+
+        runCommand("import", "--table=k.counts", file).assertSuccess();
+        runCommand("import", "--table=k.counts", file).assertSuccess();
+        assertThat(readEncodedRows("SELECT * FROM k.counts")).hasSize(3).isEqualTo(expectedRows);
+
+        runCommand("backup", "--to", directory.resolve("backup")).assertSuccess();
+        session.execute("DROP TABLE k.counts");
+        runCommand("restore", "--from", directory.resolve("backup"), "--table=k.counts")
+                .assertSuccess();
+        session.execute("UPDATE k.counts SET hits = hits + 1 WHERE id = 1 AND day = 1");
+        assertThat(session.execute("SELECT sum(hits) FROM k.counts").one().getLong(0))
+                .isEqualTo(11);
+    }
+
+    @Test
     void shellReportsEveryFailureWithContinueOnError() throws IOException {
         String script = """
                 CREATE CUSTOM INDEX ON k.all_types (c_date) USING 'lucene';
-                CREATE TABLE k.hits (page text PRIMARY KEY, total counter);
+                CREATE TRIGGER audit ON k.all_types USING 'Audit';
                 CREATE TABLE k.later (id int PRIMARY KEY);
                 """;
 

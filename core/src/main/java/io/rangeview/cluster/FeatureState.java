@@ -1,7 +1,10 @@
 package io.rangeview.cluster;
 
 import io.rangeview.codec.FeatureVersions;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's {@linkplain FeatureVersions feature version}, and the progress of raising it.
@@ -37,5 +40,14 @@ public record FeatureState(int activeVersion, int targetVersion, List<Long> mark
     /** Returns whether a finalization waits for the member with {@code nodeId}. */
     public boolean awaitsMarkOf(long nodeId) {
         return isFinalizing() && !markedNodeIds.contains(nodeId);
+    }
+
+    /** Returns why the nodes must not store {@code schema} yet, or null if the active version has all that it uses. */
+    public @Nullable String findRefusal(Schema schema) {
+        if (activeVersion < FeatureVersions.COUNTERS && schema.tables().stream().anyMatch(Table::isCounterTable)) {
+            return "counters need feature version " + FeatureVersions.COUNTERS + ", and version " + activeVersion
+                    + " is active. Upgrade all nodes, and then run 'rangeview upgrade --finalize'";
+        }
+        return null;
     }
 }

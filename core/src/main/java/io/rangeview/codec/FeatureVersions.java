@@ -7,10 +7,13 @@ package io.rangeview.codec;
  * active one, and a node writes only that. So builds that share a version can run in one cluster.
  */
 public record FeatureVersions(int oldest, int latest) implements Encodable {
-    /** Release 0.4.0. Earlier releases cannot run beside it, and their clusters get this version when they first start. */
+    /** Releases up to 0.3.0 cannot run beside it. Their clusters start with this version, and then raise it by themselves. */
     public static final int FIRST = 5;
 
-    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, FIRST);
+    /** Release 0.4.0. It adds the type {@code counter} to the schema, and increments to writes. */
+    public static final int COUNTERS = 6;
+
+    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, COUNTERS);
 
     public static FeatureVersions readFrom(ByteReader reader) {
         return new FeatureVersions(reader.readVarInt(), reader.readVarInt());

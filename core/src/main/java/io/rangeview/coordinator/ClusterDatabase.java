@@ -50,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
 public final class ClusterDatabase implements Database {
+    /** A later resend shows its delay, even on a connection that pipelines. */
+    private static final long RESEND_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int MAX_PARALLEL_BARRIERS = 256;
     private static final long CLOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int MAX_CLOCK_POLL_COUNT = 40;
@@ -77,6 +81,7 @@ public final class ClusterDatabase implements Database {
     private final MemoryAccounts memory;
     private final BucketMemory bucketMemory;
     private final ReferenceMemory referenceMemory;
+    private final AtomicInteger recentPeerLossCount = new AtomicInteger();
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
@@ -112,6 +117,8 @@ public final class ClusterDatabase implements Database {
                 reachableNodeIds.add(peerId);
             } else {
                 reachableNodeIds.remove(peerId);
+                recentPeerLossCount.incrementAndGet();
+                firstShard.runtime().loop().schedule(RESEND_PERIOD_NANOS, recentPeerLossCount::decrementAndGet);
             }
         });
     }
@@ -158,6 +165,11 @@ public final class ClusterDatabase implements Database {
     @Override
     public long getLocalNodeId() {
         return nodeId;
+    }
+
+    @Override
+    public boolean hasRecentlyLostPeer() {
+        return recentPeerLossCount.get() > 0;
     }
 
     @Override

@@ -75,6 +75,11 @@ public interface Database {
         return false;
     }
 
+    /** Returns whether a peer became unreachable so recently that drivers may still resend its requests. */
+    default boolean hasRecentlyLostPeer() {
+        return false;
+    }
+
     /**
      * Returns whether any write, and unless {@code isKnownWrite} any read too, would now fail as {@code OVERLOADED}, and
      * then counts one refusal. The caller can refuse a request without the cost of decoding or planning it.

@@ -50,6 +50,10 @@ final class SchemaChanger {
                     if (newSchema.version() == oldSchema.version()) {
                         return CompletableFuture.completedFuture(false);
                     }
+                    String refusal = metadata.features().findRefusal(newSchema);
+                    if (refusal != null) {
+                        throw new RequestException(RequestException.Kind.INVALID, refusal);
+                    }
                     List<Integer> truncatedIds =
                             attempt == 1 ? listTruncatedIds(oldSchema, newSchema) : firstTruncatedIds;
                     MetadataCommand command =

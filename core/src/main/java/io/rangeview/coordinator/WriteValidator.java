@@ -64,7 +64,11 @@ final class WriteValidator {
         }
         for (ElementUpdate update : upsert.elementUpdates()) {
             Column column = findColumn(update.columnId());
-            if (column != null) {
+            if (column != null && update.kind() == ElementUpdate.Kind.INCREMENT) {
+                require(column.kind() == kind && column.isCounter(), "it increments the wrong column");
+                require(update.key() == null && update.value() != null, "an increment has a key or no value");
+                validateNullable(column.type(), update.value());
+            } else if (column != null) {
                 require(
                         column.kind() == kind && column.type().isMultiCell(),
                         "it updates elements of the wrong column");

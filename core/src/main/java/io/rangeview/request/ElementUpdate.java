@@ -6,7 +6,7 @@ import io.rangeview.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change to some elements of a collection or user type that is not frozen. List indexes and removals from a list refer
+ * A change to some elements of a collection or user type that is not frozen, or to a counter. List indexes and removals from a list refer
  * to the list as it was before the {@link PartitionWrite}, with the earlier updates of their own upsert applied.
  *
  * @param key null unless {@code kind} is {@link Kind#SET} or {@link Kind#COPY}
@@ -34,7 +34,9 @@ public record ElementUpdate(int columnId, Kind kind, byte @Nullable [] key, byte
          * copying {@link #ADD}, or in a list a {@link #PREPEND}, for each run from the last to the first. It is the only update of
          * its upsert, whose timestamp is the highest of them.
          */
-        COPY
+        COPY,
+        /** {@code c = c + value} for a counter, which wraps around on overflow. A counter without a value counts as 0. */
+        INCREMENT
     }
 
     @Override

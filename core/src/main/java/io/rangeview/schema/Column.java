@@ -25,6 +25,10 @@ public record Column(
         return kind == ColumnKind.PARTITION_KEY || kind == ColumnKind.CLUSTERING;
     }
 
+    public boolean isCounter() {
+        return type == ScalarType.COUNTER;
+    }
+
     public boolean isStatic() {
         return kind == ColumnKind.STATIC;
     }

@@ -49,7 +49,7 @@ final class ComparableEncoding {
         return switch (type) {
             case BOOLEAN -> 1;
             case FLOAT, INT, VARINT -> Integer.BYTES;
-            case BIGINT, DOUBLE, TIMESTAMP -> Long.BYTES;
+            case BIGINT, COUNTER, DOUBLE, TIMESTAMP -> Long.BYTES;
             case DECIMAL -> 1 + Long.BYTES;
             case TIMEUUID, UUID -> 2 * Long.BYTES;
             case ASCII, BLOB, DATE, DURATION, INET, SMALLINT, TEXT, TIME, TINYINT -> 0;
@@ -68,7 +68,7 @@ final class ComparableEncoding {
     private static void writeRegularValue(ScalarType type, byte[] value, ByteWriter writer) {
         switch (type) {
             case ASCII, BLOB, DURATION, INET, TEXT -> writeByteString(value, writer);
-            case BIGINT, INT, SMALLINT, TIMESTAMP, TINYINT ->
+            case BIGINT, COUNTER, INT, SMALLINT, TIMESTAMP, TINYINT ->
                 writer.writeByte(value[0] ^ 0x80).writeRaw(value, 1, value.length - 1);
             case DATE, TIME -> writer.writeRaw(value);
             case BOOLEAN -> writer.writeBoolean(value[0] != 0);

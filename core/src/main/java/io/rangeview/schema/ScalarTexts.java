@@ -26,7 +26,7 @@ public final class ScalarTexts {
             case ASCII, TEXT -> Values.decodeText(value);
             case BLOB -> "0x" + HexFormat.of().formatHex(value);
             case BOOLEAN -> String.valueOf(value[0] != 0);
-            case BIGINT, INT, SMALLINT, TINYINT, VARINT -> new BigInteger(value).toString();
+            case BIGINT, COUNTER, INT, SMALLINT, TINYINT, VARINT -> new BigInteger(value).toString();
             case DECIMAL -> Values.decodeDecimal(value).toString();
             case DOUBLE -> Double.toString(Values.decodeDouble(value));
             case FLOAT -> Float.toString(Values.decodeFloat(value));

@@ -12,6 +12,8 @@ public enum ScalarType implements CqlType {
     BIGINT,
     BLOB,
     BOOLEAN,
+    /** A {@link #BIGINT} that statements increment. It is not allowed in a key or inside another type. */
+    COUNTER,
     DATE,
     DECIMAL,
     DOUBLE,
@@ -58,7 +60,7 @@ public enum ScalarType implements CqlType {
         }
         return switch (this) {
             case ASCII, BLOB, DATE, DURATION, INET, TEXT, TIME -> Arrays.compareUnsigned(left, right);
-            case BIGINT, INT, SMALLINT, TIMESTAMP, TINYINT ->
+            case BIGINT, COUNTER, INT, SMALLINT, TIMESTAMP, TINYINT ->
                 Long.compare(Values.decodeInteger(left), Values.decodeInteger(right));
             case BOOLEAN -> Boolean.compare(left[0] != 0, right[0] != 0);
             case DECIMAL -> Values.decodeDecimal(left).compareTo(Values.decodeDecimal(right));
@@ -80,6 +82,7 @@ public enum ScalarType implements CqlType {
             case BOOLEAN, DECIMAL, DOUBLE, FLOAT, VARINT -> true;
             case ASCII,
                     BIGINT,
+                    COUNTER,
                     BLOB,
                     DATE,
                     DURATION,

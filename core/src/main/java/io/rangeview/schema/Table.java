@@ -113,6 +113,15 @@ public record Table(
         return formatVersion == FORMAT_VERSION;
     }
 
+    /** Returns whether the columns outside the primary key are counters. They all are or none is, dropped ones included. */
+    public boolean isCounterTable() {
+        List<Column> columns = regularColumns.isEmpty() ? staticColumns : regularColumns;
+        return columns.isEmpty()
+                ? droppedColumns.values().stream()
+                        .anyMatch(column -> column.typeName().equals(ScalarType.COUNTER.getCqlName()))
+                : columns.getFirst().isCounter();
+    }
+
     public boolean hasStaticColumns() {
         return !staticColumns.isEmpty();
     }

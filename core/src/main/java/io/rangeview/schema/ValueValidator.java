@@ -27,7 +27,7 @@ final class ValueValidator {
             case BOOLEAN, TINYINT -> checkLength(type, value, 1, 1);
             case SMALLINT -> checkLength(type, value, Short.BYTES, Short.BYTES);
             case DATE, FLOAT, INT -> checkLength(type, value, Integer.BYTES, Integer.BYTES);
-            case BIGINT, DOUBLE, TIMESTAMP -> checkLength(type, value, Long.BYTES, Long.BYTES);
+            case BIGINT, COUNTER, DOUBLE, TIMESTAMP -> checkLength(type, value, Long.BYTES, Long.BYTES);
             case UUID -> checkLength(type, value, UUID_BYTES, UUID_BYTES);
             case VARINT -> checkLength(type, value, 1, MAX_NUMBER_BYTES);
             case DECIMAL -> checkLength(type, value, Integer.BYTES + 1, MAX_NUMBER_BYTES);

@@ -16,7 +16,7 @@ public final class ZeroLengthValues {
         }
         return switch (scalarType) {
             case BIGINT, BOOLEAN, DECIMAL, DOUBLE, FLOAT, INET, INT, TIMESTAMP, TIMEUUID, UUID, VARINT -> true;
-            case ASCII, BLOB, DATE, DURATION, SMALLINT, TEXT, TIME, TINYINT -> false;
+            case ASCII, BLOB, COUNTER, DATE, DURATION, SMALLINT, TEXT, TIME, TINYINT -> false;
         };
     }
 

@@ -1,6 +1,7 @@
 package io.rangeview.cluster;
 
 import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,16 @@ final class SimulatedCluster {
     private final RangeHistory history = new RangeHistory();
     private final List<SimulatedMember> nodes = new ArrayList<>();
     private final long founderId;
+    private final IntFunction<VersionSupport> versionSupports;
 
     /** Starts the nodes and waits until they are stable. */
     SimulatedCluster(long seed, int nodeCount) {
+        this(seed, nodeCount, _ -> VersionSupport.DEFAULT);
+    }
+
+    /** {@code versionSupports} gets the index of a node at each of its starts. */
+    SimulatedCluster(long seed, int nodeCount, IntFunction<VersionSupport> versionSupports) {
+        this.versionSupports = versionSupports;
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
         identity = new ClusterIdentity(new UUID(1, seed), "test", RANGE_COUNT, SHARD_COUNT, nodeCount);
@@ -196,7 +205,8 @@ final class SimulatedCluster {
         MetadataOptions options = MetadataOptions.createDefault(identity, self, disk.getNodeId() == founderId, seeds)
                 .withNodeDownTimeout(NODE_DOWN_TIMEOUT)
                 .withBackgroundRepairInterval(Duration.ofMinutes(1))
-                .withMaxMovesPerReceiver(3);
+                .withMaxMovesPerReceiver(3)
+                .withVersionSupport(versionSupports.apply(index));
         return new SimulatedMember(
                 this, new SimulatedProcess(network, address, disk, SHARD_COUNT), options, storedStates);
     }

@@ -1,13 +1,12 @@
 package io.rangeview.protocol;
 
-import static io.rangeview.query.api.QueryException.createUnsupported;
-
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Prepare;
 import io.rangeview.query.QueryProcessor;
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
@@ -16,7 +15,6 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.log.LogThrottle;
 import io.rangeview.query.log.SlowRequestLog;
 import io.rangeview.query.parse.StatementParser;
-import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.runtime.netty.SystemClock;
 import java.nio.ByteBuffer;
@@ -142,9 +140,12 @@ final class StatementDispatcher {
 
     private CompletableFuture<?> executeBatch(Batch batch, ClientState client) {
         checkConsistency(batch.consistency);
-        if (batch.type != ProtocolConstants.BatchType.LOGGED && batch.type != ProtocolConstants.BatchType.UNLOGGED) {
-            throw createUnsupported(UnsupportedFeatures.COUNTERS);
-        }
+        BatchKind kind = switch (batch.type) {
+            case ProtocolConstants.BatchType.LOGGED -> BatchKind.LOGGED;
+            case ProtocolConstants.BatchType.UNLOGGED -> BatchKind.UNLOGGED;
+            case ProtocolConstants.BatchType.COUNTER -> BatchKind.COUNTER;
+            default -> throw QueryException.createInvalid("batch type must be from 0 to 2, got " + batch.type);
+        };
         List<BatchRequest.Entry> entries = new ArrayList<>(batch.queriesOrIds.size());
         for (Object statement : batch.queriesOrIds) {
             List<byte @Nullable []> values = convertValues(batch.values.get(entries.size()));
@@ -154,8 +155,7 @@ final class StatementDispatcher {
                             : new BatchRequest.PreparedEntry((byte[]) statement, values));
         }
         QueryOptions options = new QueryOptions(List.of(), null, false, 0, null, batch.defaultTimestamp);
-        return processor.executeBatch(
-                new BatchRequest(batch.type == ProtocolConstants.BatchType.LOGGED, entries), options, client);
+        return processor.executeBatch(new BatchRequest(kind, entries), options, client);
     }
 
     private static ClientState applyKeyspace(Message request, ClientState client) {

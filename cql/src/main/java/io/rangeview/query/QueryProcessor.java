@@ -251,7 +251,7 @@ public final class QueryProcessor {
         return runWithBudget(
                 planReservation,
                 (memory, budget) -> BatchPlan.executeBatch(
-                        batch.isLogged(),
+                        batch.kind(),
                         new BatchBinder(cache, planner, authorizer, writeGenerator, planReservation)
                                 .bindWrites(batch, client, metadata, budget),
                         createExecution(metadata, memory, new Scope(writeGenerator, budget), options, client, null)));

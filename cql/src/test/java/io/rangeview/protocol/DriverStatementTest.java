@@ -128,15 +128,28 @@ class DriverStatementTest {
     @Test
     void describesEveryScalarType() {
         String columns = Arrays.stream(ScalarType.values())
+                .filter(type -> type != ScalarType.COUNTER)
                 .map(type -> type.getCqlName() + "_column " + type.getCqlName())
                 .collect(Collectors.joining(", "));
         session.execute("CREATE TABLE shop.scalars (" + columns + ", PRIMARY KEY (int_column))");
 
         assertThat(session.execute("SELECT * FROM shop.scalars WHERE int_column = 1")
                         .getColumnDefinitions())
-                .hasSize(ScalarType.values().length)
+                .hasSize(ScalarType.values().length - 1)
                 .allSatisfy(column -> assertThat(column.getName().asInternal())
                         .isEqualTo(column.getType().asCql(false, true) + "_column"));
+    }
+
+    @Test
+    void describesCountersAndAcceptsACounterBatch() {
+        session.execute("CREATE TABLE shop.hits (id int PRIMARY KEY, total counter)");
+        var increment = session.prepare("UPDATE shop.hits SET total = total + ? WHERE id = 1");
+
+        assertThat(increment.getVariableDefinitions().get(0).getType().asCql(false, true))
+                .isEqualTo("counter");
+        assertThat(session.execute(BatchStatement.newInstance(BatchType.COUNTER, increment.bind(1L)))
+                        .wasApplied())
+                .isTrue();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.PreparedStatement;
@@ -162,6 +163,6 @@ class BatchTest {
 
     private void executeMessage(BatchRequest.Entry... entries) {
         fixture.waitForResult(fixture.processor.executeBatch(
-                new BatchRequest(true, List.of(entries)), QueryOptions.DEFAULT, fixture.client));
+                new BatchRequest(BatchKind.LOGGED, List.of(entries)), QueryOptions.DEFAULT, fixture.client));
     }
 }

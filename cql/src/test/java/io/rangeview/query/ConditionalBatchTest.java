@@ -5,6 +5,7 @@ import static io.rangeview.query.QueryFixture.createRow;
 import static io.rangeview.query.QueryFixture.decodeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
@@ -102,7 +103,7 @@ final class ConditionalBatchTest {
         byte[] id = fixture.prepareStatement("UPDATE drivers SET load = ? WHERE name = ? IF load = 0")
                 .id();
         BatchRequest batch = new BatchRequest(
-                true,
+                BatchKind.LOGGED,
                 List.of(
                         new BatchRequest.PreparedEntry(id, List.of(QueryOptions.UNSET, Values.encodeText("ana"))),
                         new BatchRequest.TextEntry("DELETE FROM shipments WHERE id = 1", List.of())));

@@ -82,6 +82,7 @@ final class InMemoryDatabase implements Database {
     int checkCount;
     int schemaBarrierCount;
     boolean isMetadataGroupDown;
+    boolean hasLostPeer;
     boolean areRolesConfirmed = true;
     boolean canConfirmRoles = true;
     boolean isClockSynchronized = true;
@@ -204,6 +205,11 @@ final class InMemoryDatabase implements Database {
     @Override
     public long getLocalNodeId() {
         return 1;
+    }
+
+    @Override
+    public boolean hasRecentlyLostPeer() {
+        return hasLostPeer;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.management.ThreadMXBean;
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
@@ -44,7 +45,7 @@ final class PlanMemoryTest {
     @Test
     void refusesExcessBatchesOfAPreparedStatement() {
         var entry = new BatchRequest.PreparedEntry(prepareStatement(JSON_INSERT), List.of());
-        BatchRequest batch = new BatchRequest(false, Collections.nCopies(20, entry));
+        BatchRequest batch = new BatchRequest(BatchKind.UNLOGGED, Collections.nCopies(20, entry));
 
         assertOnlyExcessRequestsAreRefused(() -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
     }
@@ -57,7 +58,7 @@ final class PlanMemoryTest {
     @Test
     void refusesExcessBatchesOfAPreparedConditionalStatement() {
         var entry = new BatchRequest.PreparedEntry(prepareStatement(CONDITIONAL_INSERT), List.of());
-        BatchRequest batch = new BatchRequest(false, List.of(entry));
+        BatchRequest batch = new BatchRequest(BatchKind.UNLOGGED, List.of(entry));
 
         assertOnlyExcessRequestsAreRefused(
                 SMALL_REQUEST_COUNT, () -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client));
@@ -93,7 +94,7 @@ final class PlanMemoryTest {
     @Test
     void grantCoversAllStatementsOfARefusedBatch() {
         var entry = new BatchRequest.PreparedEntry(prepareStatement(JSON_INSERT), List.of());
-        BatchRequest batch = new BatchRequest(false, Collections.nCopies(20, entry));
+        BatchRequest batch = new BatchRequest(BatchKind.UNLOGGED, Collections.nCopies(20, entry));
         Supplier<CompletableFuture<QueryResult>> attempt =
                 () -> processor.executeBatch(batch, QueryOptions.DEFAULT, fixture.client);
         AtomicInteger grantCount = new AtomicInteger();

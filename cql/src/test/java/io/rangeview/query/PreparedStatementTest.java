@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.memory.MemoryUse;
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
 import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.PreparedStatement;
@@ -165,8 +166,8 @@ class PreparedStatementTest {
         fixture.executeQuery("DROP TABLE copies");
         fixture.executeQuery(CREATE_TABLE.replace("copy int", "copy float"));
         fixture.prepareStatement(INSERT);
-        BatchRequest batch =
-                new BatchRequest(true, List.of(new BatchRequest.PreparedEntry(insert.id(), List.of(encodeInt(1000)))));
+        BatchRequest batch = new BatchRequest(
+                BatchKind.LOGGED, List.of(new BatchRequest.PreparedEntry(insert.id(), List.of(encodeInt(1000)))));
 
         assertRefused(() -> fixture.executePrepared(insert, encodeInt(1000)), Kind.INVALID, "other types");
         assertRefused(

@@ -60,6 +60,36 @@ class ResendGuardTest {
         QueryFixture.assertRefused(() -> sendRequest(deletion, 2), QueryException.Kind.INVALID, "index");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE hits SET n = n + 1 WHERE id = 1",
+                "BEGIN COUNTER BATCH UPDATE hits SET n = n + 1 WHERE id IN (1, 2) APPLY BATCH"
+            })
+    void equalIncrementIsAResendOnlyAfterANodeFailure(String statement) {
+        fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
+        sendRequest(statement, 1);
+        sendRequest(statement, 1);
+
+        fixture.database.hasLostPeer = true;
+
+        QueryFixture.assertRefused(() -> sendRequest(statement, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        sendRequest(statement, 2);
+        assertThat(fixture.selectValues("SELECT n FROM hits")).containsOnly(3L);
+    }
+
+    @Test
+    void incrementIsNotChallengedAfterATruncation() {
+        fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
+        Schema earlierSchema = getSchema();
+        fixture.executeQuery("TRUNCATE hits");
+        attemptMicros = MICROS - 5_000_000;
+
+        sendAttempt("UPDATE hits SET n = n + 1 WHERE id IN (1, 2)", Confirmation.NONE, earlierSchema);
+
+        assertThat(fixture.selectValues("SELECT n FROM hits")).containsExactly(1L, 1L);
+    }
+
     @Test
     void resendIsRecognizedAfterATruncation() {
         fixture.executeQuery("CREATE TABLE u (id int PRIMARY KEY)");

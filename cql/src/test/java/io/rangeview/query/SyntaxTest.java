@@ -66,9 +66,6 @@ class SyntaxTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT library.f(type) FROM t                               | user-defined functions
             SELECT * FROM t WHERE type LIKE 'a%'                        | LIKE
-            UPDATE t SET type = type + 1 WHERE key = 1                  | counters
-            UPDATE t SET type = type -1 WHERE key = 1                   | counter
-            CREATE TABLE u (a int PRIMARY KEY, b counter)               | counters
             CREATE TABLE u (a int PRIMARY KEY, b vector<float, 3>)      | vectors
             CREATE TABLE u (a int PRIMARY KEY) WITH COMPACT STORAGE     | COMPACT STORAGE
             CREATE CUSTOM INDEX ON t (type) USING 'lucene'              | custom index class

@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
@@ -49,11 +50,17 @@ final class EmbeddedCluster implements AutoCloseable {
 
     static EmbeddedCluster startCluster(Path root, int nodeCount, Map<String, Object> extraSettings)
             throws InterruptedException {
+        return startCluster(root, nodeCount, extraSettings, FeatureVersions.SUPPORTED);
+    }
+
+    static EmbeddedCluster startCluster(
+            Path root, int nodeCount, Map<String, Object> extraSettings, FeatureVersions featureVersions)
+            throws InterruptedException {
         EmbeddedCluster cluster = new EmbeddedCluster(root, nodeCount, extraSettings);
         ClusterSettings settings = new ClusterSettings("test", RANGE_COUNT, SHARD_COUNT, nodeCount);
         cluster.clusterDirectory.initializeCluster(settings, cluster.getDataDirectory(1));
         for (int number = 1; number <= nodeCount; number++) {
-            cluster.startNode(number);
+            cluster.startNode(number, featureVersions);
         }
         try {
             cluster.waitUntilHealthy();
@@ -92,7 +99,12 @@ final class EmbeddedCluster implements AutoCloseable {
     }
 
     void startNode(int number) {
-        NodeSupervisor supervisor = new NodeSupervisor(createConfiguration(number, getDataDirectory(number)));
+        startNode(number, FeatureVersions.SUPPORTED);
+    }
+
+    void startNode(int number, FeatureVersions featureVersions) {
+        NodeSupervisor supervisor =
+                new NodeSupervisor(createConfiguration(number, getDataDirectory(number)), featureVersions);
         CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
                 supervisor::runNode,
                 task -> Thread.ofPlatform().name("node" + number).daemon().start(task));
@@ -152,7 +164,7 @@ final class EmbeddedCluster implements AutoCloseable {
         return new AdminClient(getAddress(number), NodeConfiguration.DEFAULT_ADMIN_PORT, credentials);
     }
 
-    /** Connects over TLS as the superuser. */
+    /** Connects as the superuser, over TLS if the nodes require credentials. */
     CqlSession openSession(String password) {
         Duration timeout = Duration.ofSeconds(30);
         DriverConfigLoader options = DriverConfigLoader.programmaticBuilder()
@@ -165,7 +177,10 @@ final class EmbeddedCluster implements AutoCloseable {
         return CqlSession.builder()
                 .withConfigLoader(options)
                 .addContactPoint(new InetSocketAddress(getAddress(1), NodeConfiguration.DEFAULT_CQL_PORT))
-                .withSslContext(getCredentials().sslContext())
+                .withSslContext(
+                        extraSettings.containsKey("require_credentials")
+                                ? getCredentials().sslContext()
+                                : null)
                 .withAuthCredentials(getCredentials().userName(), password)
                 .build();
     }

@@ -135,6 +135,7 @@ public final class DifferentialTester {
                     history.stream().map(step -> location + " history: " + step).collect(Collectors.joining("\n")));
         }
         scenario.listDropStatements().forEach(statement -> compareStep(Step.ofStatement(statement), location));
+        new CounterScenario(seed).generateSteps().forEach(step -> compareStep(step, location));
     }
 
     /** Creates the indexes before the first write or among the writes. Ends when a write has different answers. */

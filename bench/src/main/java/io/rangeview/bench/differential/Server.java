@@ -66,6 +66,7 @@ public final class Server implements AutoCloseable {
                     switch (step.kind()) {
                         case STATEMENT -> statements.getFirst();
                         case LOGGED_BATCH -> BatchStatement.newInstance(BatchType.LOGGED, statements);
+                        case COUNTER_BATCH -> BatchStatement.newInstance(BatchType.COUNTER, statements);
                         case UNLOGGED_BATCH -> BatchStatement.newInstance(BatchType.UNLOGGED, statements);
                     });
             lines.add("columns: " + formatColumns(result.getColumnDefinitions()));

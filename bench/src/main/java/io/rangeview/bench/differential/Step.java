@@ -17,7 +17,8 @@ public record Step(Kind kind, List<String> statements, boolean isPrepared, int e
     public enum Kind {
         STATEMENT,
         LOGGED_BATCH,
-        UNLOGGED_BATCH
+        UNLOGGED_BATCH,
+        COUNTER_BATCH
     }
 
     /** A marked value that is left unset when it is bound, and is null otherwise. */

@@ -119,7 +119,7 @@ public final class CompareCommand extends TableCommand {
         if (!CqlSessions.isRangeview(target.session())) {
             throw new TransferException("--fix writes to --host, which is not a Rangeview node");
         }
-        return new RowFixer(target, table, !omitsRowMarkers);
+        return new RowFixer(target, table, !omitsRowMarkers && !table.hasCounters());
     }
 
     private static TableLayout loadBaseTable(CqlSession session, QualifiedName name, String clusterRole) {

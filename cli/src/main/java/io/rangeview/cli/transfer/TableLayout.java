@@ -17,7 +17,6 @@ import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import io.rangeview.cli.value.NameMatcher;
 import io.rangeview.schema.Names;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -137,9 +136,7 @@ public record TableLayout(
         if (isView) {
             throw new TransferException(name + " is a view, which has no write times; use its base table");
         }
-        if (columns.stream().anyMatch(column -> column.type().equals(DataTypes.COUNTER))) {
-            throw new TransferException(name + " has counters, which cannot be written with a write time");
-        }
+
         return withColumns(streamValueColumns().map(TimeColumns::createWriteTimeColumn))
                 .withColumns(streamValueColumns().map(TimeColumns::createCellExpiryColumn))
                 .withColumns(Stream.of(
@@ -159,6 +156,10 @@ public record TableLayout(
 
     TableLayout replaceColumns(List<TableColumn> newColumns) {
         return new TableLayout(name, id, newColumns, isView, hasDefaultTtl, supportsCopies);
+    }
+
+    boolean hasCounters() {
+        return columns.stream().anyMatch(column -> column.type().equals(DataTypes.COUNTER));
     }
 
     boolean hasExpiryColumns() {
@@ -187,7 +188,10 @@ public record TableLayout(
 
     String formatInsert(List<TableColumn> insertedColumns) {
         return "INSERT INTO " + name + " (" + joinNames(insertedColumns) + ") VALUES ("
-                + String.join(", ", Collections.nCopies(insertedColumns.size(), "?")) + ")";
+                + insertedColumns.stream()
+                        .map(column -> column.type().equals(DataTypes.COUNTER) ? "(counter) ?" : "?")
+                        .collect(Collectors.joining(", "))
+                + ")";
     }
 
     static String formatKeyRestriction(List<TableColumn> key) {

@@ -53,6 +53,11 @@ abstract class TransferCommand extends TableCommand {
     }
 
     private TableLayout addTimeColumns(TableLayout table) {
+        if (table.hasCounters() && (keepsWriteTime || keepsTtl)) {
+            throw new TransferException(
+                    table.name()
+                            + " has counters, which do not expire and cannot be merged by write time; omit --keep-ttl and --keep-writetime");
+        }
         if (keepsWriteTime) {
             return table.withWriteTimeColumns();
         }

@@ -175,7 +175,7 @@ sealed class ElementEditor permits ListEditor {
     void applyUpdate(ElementUpdate update, WriteOrder order, Stamp valueStamp) {
         switch (update.kind()) {
             case ADD -> addElements(requireNonNull(update.value()), order, valueStamp);
-            case PREPEND, COPY ->
+            case PREPEND, COPY, INCREMENT ->
                 throw new IllegalArgumentException("column " + column.name() + " got " + update.kind());
             case REMOVE -> removeKeys(requireNonNull(update.value()), order, valueStamp);
             case SET -> putElement(requireNonNull(update.key()), update.value(), order, valueStamp);

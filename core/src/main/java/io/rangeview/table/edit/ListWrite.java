@@ -58,6 +58,8 @@ final class ListWrite {
         byte[] value = update.value();
         switch (update.kind()) {
             case ADD -> appends = true;
+            case INCREMENT ->
+                throw new IllegalArgumentException("list column " + update.columnId() + " got an increment");
             case PREPEND, COPY -> {
                 prepends = true;
                 addToHash(0, value);

@@ -7,6 +7,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.Values;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.BaseRow;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +144,11 @@ public final class RowEditor implements ValueLoader {
                 assignCell(assignment, order, valueStamp);
             }
         }
-        if (!upsert.elementUpdates().isEmpty()) {
+        if (areIncrements(upsert.elementUpdates())) {
+            for (ElementUpdate increment : upsert.elementUpdates()) {
+                incrementCounter(increment, order, valueStamp);
+            }
+        } else if (!upsert.elementUpdates().isEmpty()) {
             groupByColumn(upsert.elementUpdates()).forEach((column, updates) -> {
                 ElementEditor editor = getElementEditor(column);
                 editor.startStatement(updates, order);
@@ -155,7 +161,7 @@ public final class RowEditor implements ValueLoader {
 
     /** @throws RequestException if one of {@code updates} names a list index that does not exist */
     void checkListIndexes(List<ElementUpdate> updates, WriteOrder order) {
-        if (!updates.isEmpty()) {
+        if (!updates.isEmpty() && !areIncrements(updates)) {
             groupByColumn(updates)
                     .forEach((column, columnUpdates) ->
                             resolveUpdates(getElementEditor(column), columnUpdates, order, error -> {
@@ -320,6 +326,28 @@ public final class RowEditor implements ValueLoader {
             putCell(createCell(
                     assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
         }
+    }
+
+    /** A counter table has no other element updates. */
+    private static boolean areIncrements(List<ElementUpdate> updates) {
+        return !updates.isEmpty() && updates.getFirst().kind() == ElementUpdate.Kind.INCREMENT;
+    }
+
+    private void incrementCounter(ElementUpdate increment, WriteOrder order, Stamp valueStamp) {
+        Cell stored = Cell.find(cells, increment.columnId());
+        boolean isDeletedByThisWrite = stored != null && stored.isTombstone() && !order.beats(stored.stamp());
+        if (table.findColumn(increment.columnId()) != null && !isDeletedByThisWrite) {
+            long oldValue = stored == null || stored.isTombstone() ? 0 : decodeCounter(stored);
+            long newValue = oldValue + Values.decodeInteger(Objects.requireNonNull(increment.value()));
+            putCell(Cell.ofValue(increment.columnId(), Values.encodeBigint(newValue), valueStamp));
+        }
+    }
+
+    private static long decodeCounter(Cell cell) {
+        if (cell.getValueLength() != Long.BYTES) {
+            throw new DriftException("stored counter " + cell.columnId() + " has " + cell.getValueLength() + " bytes");
+        }
+        return Values.decodeInteger(cell.payload());
     }
 
     private Cell createCell(int columnId, byte @Nullable [] value, Stamp stamp) {

@@ -14,10 +14,12 @@ public enum EntryFormat {
     FORMAT_3,
     /** Release 0.3.0. */
     FORMAT_4,
-    FORMAT_5;
+    FORMAT_5,
+    /** Release 0.4.0. As format 5, with increments of counters. */
+    FORMAT_6;
 
     /** The latest format. A leader replaces it with that of the active feature version. */
-    public static final EntryFormat CURRENT = FORMAT_5;
+    public static final EntryFormat CURRENT = FORMAT_6;
 
     private static final int TAG_BIT_COUNT = 5;
 
@@ -28,6 +30,7 @@ public enum EntryFormat {
             case 0 -> FORMAT_3;
             case 1 -> FORMAT_4;
             case 2 -> FORMAT_5;
+            case 3 -> FORMAT_6;
             default -> throw new DecodingException("unknown entry format ordinal " + ordinal);
         };
     }
@@ -36,6 +39,7 @@ public enum EntryFormat {
     public static EntryFormat getForFeatureVersion(int featureVersion) {
         return switch (featureVersion) {
             case 5 -> FORMAT_5;
+            case 6 -> FORMAT_6;
             default -> throw new IllegalArgumentException("no entry format for featureVersion " + featureVersion);
         };
     }

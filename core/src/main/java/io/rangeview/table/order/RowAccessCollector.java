@@ -197,7 +197,7 @@ final class RowAccessCollector {
             return new ListAccess(0, 0, columnBit, columnBit, RemovedValues.NONE);
         }
         return switch (update.kind()) {
-            case ADD -> ListAccess.NONE;
+            case ADD, INCREMENT -> ListAccess.NONE;
             case PREPEND, COPY -> new ListAccess(columnBit, 0, 0, 0, RemovedValues.NONE);
             case REMOVE -> {
                 IntStream hashes = hashElements(type, rowHash, update.columnId(), type.decodeElements(value));

@@ -50,6 +50,8 @@ public final class ListUpdateResolver {
         for (ElementUpdate update : updates) {
             switch (update.kind()) {
                 case ADD -> resolver.elements.addAll(resolver.decodeElements(update, APPENDED));
+                case INCREMENT ->
+                    throw new IllegalArgumentException("list column " + update.columnId() + " got an increment");
                 case PREPEND, COPY -> resolver.elements.addAll(0, resolver.decodeElements(update, PREPENDED));
                 case REMOVE -> resolver.removeValues(update);
                 case SET ->

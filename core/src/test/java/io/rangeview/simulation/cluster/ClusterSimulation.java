@@ -51,6 +51,7 @@ final class ClusterSimulation {
     private final @Nullable StreamClients streamClients;
     private final @Nullable TransactionClients transactionClients;
     private final @Nullable IndexClients indexClients;
+    private final @Nullable CounterClients counterClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -74,6 +75,9 @@ final class ClusterSimulation {
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
         this.transactionClients = workload == Workload.TRANSACTIONS ? new TransactionClients(cluster, clients) : null;
+        this.counterClients = workload == Workload.COUNTERS
+                ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
+                : null;
         this.indexClients =
                 workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
         this.streamClients = workload == Workload.STREAM ? new StreamClients(cluster, clients) : null;
@@ -138,6 +142,11 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             indexClients.start();
         }
+        if (counterClients != null) {
+            operator.changeSchema(CounterClients::addTable);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            counterClients.start();
+        }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -195,6 +204,9 @@ final class ClusterSimulation {
         if (indexClients != null) {
             indexClients.stop();
         }
+        if (counterClients != null) {
+            counterClients.stop();
+        }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -211,6 +223,10 @@ final class ClusterSimulation {
         }
         if (indexClients != null) {
             indexClients.checkStoredIndexes();
+        }
+        if (counterClients != null) {
+            counterClients.checkAllSums();
+            checkAllRequestsAnswered();
         }
         StoredRows.addToHistory(cluster);
         StoredRows.checkReplicasAreEqual(cluster);

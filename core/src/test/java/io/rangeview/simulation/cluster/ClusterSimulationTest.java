@@ -81,6 +81,16 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKey("stream_change");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CRASHES", "NETWORK", "DRIFT"})
+    void countsEachIncrementOnce(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.COUNTERS, scenario.ordinal());
+
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKeys("counter_increment", "counter_read");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

@@ -8,6 +8,8 @@ enum Workload {
     LEDGER,
     /** The same, and the {@link TransactionClients}. */
     TRANSACTIONS,
+    /** The same, and the {@link CounterClients}. */
+    COUNTERS,
     /** The same, and the {@link IndexClients}. */
     INDEXES,
     /** The same, and the {@link StreamClients}. */

@@ -131,6 +131,7 @@ public final class ResultMetadata {
         return switch (type) {
             case ASCII -> DataType.ASCII;
             case BIGINT -> DataType.BIGINT;
+            case COUNTER -> DataType.COUNTER;
             case BLOB -> DataType.BLOB;
             case BOOLEAN -> DataType.BOOLEAN;
             case DATE -> DataType.DATE;

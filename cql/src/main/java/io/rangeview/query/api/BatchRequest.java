@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's {@code BATCH} message. */
-public record BatchRequest(boolean isLogged, List<Entry> entries) {
+public record BatchRequest(BatchKind kind, List<Entry> entries) {
     /** One statement. Its {@code values} are as in {@link QueryOptions}. */
     public sealed interface Entry {
         List<byte @Nullable []> values();

@@ -2,6 +2,7 @@ package io.rangeview.query.ddl;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.parse.Ordering;
 import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
@@ -46,6 +47,10 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
         List<Column> otherColumns = new ArrayList<>();
         for (Column column : remainingColumns.values()) {
             checkStaticColumn(column, clusteringKey);
+            checkCounterMix(
+                    column,
+                    (otherColumns.isEmpty() ? column : otherColumns.getFirst()).isCounter(),
+                    QueryException.Kind.INVALID);
             otherColumns.add(column.isStatic() ? column : copyColumn(column, ColumnKind.REGULAR, false));
         }
         return new ColumnLayout(partitionKey, clusteringKey, otherColumns);
@@ -54,6 +59,16 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
     static void checkStaticColumn(Column column, List<Column> clusteringKey) {
         if (column.isStatic() && clusteringKey.isEmpty()) {
             throw createInvalid("column " + column.name() + " cannot be static in a table without clustering columns");
+        }
+    }
+
+    static void checkCounterMix(Column column, boolean isCounterTable, QueryException.Kind errorKind) {
+        if (column.isCounter() != isCounterTable) {
+            throw new QueryException(
+                    errorKind,
+                    "column " + column.name() + " cannot have type "
+                            + column.type().getCqlName()
+                            + ": the columns outside the primary key must be all counters or none, from the table's creation on");
         }
     }
 
@@ -71,6 +86,9 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
                 + column.type().getCqlName();
         if (!column.type().isOrdered()) {
             throw createInvalid(subject + ", because a duration has no order");
+        }
+        if (column.isCounter()) {
+            throw createInvalid(subject);
         }
         if (column.type().isMultiCell()) {
             throw createInvalid(subject + ", which is not frozen");

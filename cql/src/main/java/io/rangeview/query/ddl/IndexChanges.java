@@ -32,6 +32,9 @@ public final class IndexChanges {
 
     static Schema createIndex(Schema schema, SchemaStatement.CreateIndex statement) {
         Table table = SchemaLookup.getTable(schema, statement.table());
+        if (table.isCounterTable()) {
+            throw createInvalid("cannot index counter table " + statement.table());
+        }
         if (table.isView()) {
             throw createInvalid("cannot index materialized view " + statement.table() + "; index its base table");
         }

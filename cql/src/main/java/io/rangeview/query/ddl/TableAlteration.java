@@ -70,6 +70,10 @@ final class TableAlteration {
         checkUnusedName(definition.name());
         Column column = TableChanges.createColumn(table.nextColumnId(), definition, types);
         ColumnLayout.checkStaticColumn(column, table.clusteringKey());
+        ColumnLayout.checkCounterMix(column, table.isCounterTable(), QueryException.Kind.CONFIGURATION);
+        if (column.isCounter() && table.droppedColumns().containsKey(column.name())) {
+            throw createInvalid("counter " + column.name() + " was dropped, so it cannot be added; use another name");
+        }
         QueryLimits.checkLimit("the number of columns", table.getColumns().size() + 1L, QueryLimits.MAX_COLUMN_COUNT);
         QueryLimits.checkLimit("the number of current and dropped columns", column.id() + 1L, MAX_COLUMN_ID);
         checkDroppedType(column);

@@ -141,6 +141,9 @@ public final class TableOptions {
         if (table.isView() && ttlSeconds != 0) {
             throw createInvalid("the default_time_to_live of a view must be 0; its rows expire with the base table's");
         }
+        if (table.isCounterTable() && ttlSeconds != 0) {
+            throw createInvalid("the default_time_to_live of a counter table must be 0, got " + ttlSeconds);
+        }
         return table.withDefaultTtlSeconds(ttlSeconds);
     }
 

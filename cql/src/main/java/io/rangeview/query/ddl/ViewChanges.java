@@ -108,6 +108,9 @@ final class ViewChanges {
             throw createInvalid("view " + statement.table() + " must be in the keyspace of " + statement.baseTable());
         }
         Table baseTable = SchemaLookup.getTable(schema, statement.baseTable());
+        if (baseTable.isCounterTable()) {
+            throw createInvalid("a materialized view cannot select from the counter table " + statement.baseTable());
+        }
         if (baseTable.isView()) {
             throw createInvalid("a materialized view cannot select from the view " + statement.baseTable());
         }

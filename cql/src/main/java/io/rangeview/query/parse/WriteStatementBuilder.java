@@ -1,9 +1,9 @@
 package io.rangeview.query.parse;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
 
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.WriteStatement.Assignment;
 import io.rangeview.query.parse.WriteStatement.Condition;
@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds a {@link WriteStatement} or {@link BatchStatement} from a parse tree. */
 record WriteStatementBuilder(ExpressionBuilder expressions) {
     BatchStatement buildBatch(CqlParser.BatchContext context) {
-        if (context.COUNTER() != null) {
-            throw createUnsupported(UnsupportedFeatures.COUNTERS);
-        }
+
         Using using = buildUsing(context.using());
         if (using.readTime() != null) {
             throw createInvalid("a batch cannot have USING READTIME; put it on the statements");
@@ -29,7 +27,8 @@ record WriteStatementBuilder(ExpressionBuilder expressions) {
         for (CqlParser.WriteContext write : context.write()) {
             statements.add(buildWrite(write));
         }
-        return new BatchStatement(context.UNLOGGED() == null, using, statements);
+        BatchKind ordinaryKind = context.UNLOGGED() == null ? BatchKind.LOGGED : BatchKind.UNLOGGED;
+        return new BatchStatement(context.COUNTER() == null ? ordinaryKind : BatchKind.COUNTER, using, statements);
     }
 
     WriteStatement buildWrite(CqlParser.WriteContext context) {

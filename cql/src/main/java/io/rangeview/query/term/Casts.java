@@ -34,7 +34,7 @@ final class Casts {
     }
 
     private static @Nullable UnaryOperator<byte[]> findConversion(ScalarType source, ScalarType target) {
-        if ((Numbers.isNumeric(source) && Numbers.isNumeric(target))
+        if ((Numbers.isNumeric(source) && Numbers.TYPES.contains(target))
                 || (source == ScalarType.TIMESTAMP && (target == ScalarType.BIGINT || target == ScalarType.VARINT))) {
             return value -> Numbers.encodeNumber(target, Numbers.decodeNumber(source, value));
         }

@@ -88,7 +88,7 @@ public final class JsonEncoder {
         switch (type) {
             case ASCII, TEXT -> appendString(value);
             case BLOB -> appendBlob(value);
-            case BIGINT, BOOLEAN, DECIMAL, INT, SMALLINT, TINYINT, VARINT ->
+            case BIGINT, COUNTER, BOOLEAN, DECIMAL, INT, SMALLINT, TINYINT, VARINT ->
                 appendText(ValueTexts.formatValue(type, value));
             case DOUBLE, FLOAT -> {
                 boolean isFinite =

@@ -88,7 +88,7 @@ public final class Literals {
         }
         return switch (scalarType) {
             case ASCII, INET, TEXT -> kind == LiteralKind.STRING;
-            case BIGINT, INT, SMALLINT, TINYINT, VARINT -> kind == LiteralKind.INTEGER;
+            case BIGINT, COUNTER, INT, SMALLINT, TINYINT, VARINT -> kind == LiteralKind.INTEGER;
             case DECIMAL, DOUBLE, FLOAT -> kind == LiteralKind.INTEGER || kind == LiteralKind.FLOAT;
             case DATE, TIME, TIMESTAMP -> kind == LiteralKind.INTEGER || kind == LiteralKind.STRING;
             case DURATION -> kind == LiteralKind.DURATION || kind == LiteralKind.STRING;
@@ -112,7 +112,7 @@ public final class Literals {
             case TINYINT -> Values.encodeInteger(Byte.parseByte(text), Byte.BYTES);
             case SMALLINT -> Values.encodeInteger(Short.parseShort(text), Short.BYTES);
             case INT -> Values.encodeInt(Integer.parseInt(text));
-            case BIGINT -> Values.encodeBigint(Long.parseLong(text));
+            case BIGINT, COUNTER -> Values.encodeBigint(Long.parseLong(text));
             case VARINT -> new BigInteger(text).toByteArray();
             case DECIMAL -> Values.encodeDecimal(new BigDecimal(text));
             case FLOAT -> Values.encodeFloat(Float.parseFloat(restoreCase(text)));

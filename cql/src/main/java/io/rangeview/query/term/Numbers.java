@@ -37,7 +37,7 @@ public final class Numbers {
     private Numbers() {}
 
     public static boolean isNumeric(@Nullable CqlType type) {
-        return type instanceof ScalarType scalar && TYPES.contains(scalar);
+        return type instanceof ScalarType scalar && (TYPES.contains(scalar) || scalar == ScalarType.COUNTER);
     }
 
     /** Returns a {@link Long}, {@link Float}, {@link Double}, {@link BigInteger} or {@link BigDecimal}. */
@@ -58,7 +58,7 @@ public final class Numbers {
             case DOUBLE -> Values.encodeDouble(number.doubleValue());
             case DECIMAL -> Values.encodeDecimal(toDecimal(number));
             case VARINT -> checkScale(toDecimal(number)).toBigInteger().toByteArray();
-            case BIGINT -> Values.encodeBigint(number.longValue());
+            case BIGINT, COUNTER -> Values.encodeBigint(number.longValue());
             default -> Values.encodeInteger(number.intValue(), getByteCount(type));
         };
         type.validate(value);
@@ -190,7 +190,7 @@ public final class Numbers {
             case TINYINT -> Byte.BYTES;
             case SMALLINT -> Short.BYTES;
             case INT, FLOAT -> Integer.BYTES;
-            case BIGINT, DOUBLE -> Long.BYTES;
+            case BIGINT, COUNTER, DOUBLE -> Long.BYTES;
             default -> Integer.MAX_VALUE;
         };
     }

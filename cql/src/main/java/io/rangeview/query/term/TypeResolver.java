@@ -1,11 +1,9 @@
 package io.rangeview.query.term;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.TypeName;
-import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.CollectionType.Kind;
 import io.rangeview.schema.CqlType;
@@ -32,8 +30,7 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
     /** Returns whether {@code name} is that of a built-in type, so that no user type can have it. */
     public static boolean isBuiltInName(String name) {
         return ScalarType.findByName(name) != null
-                || List.of("counter", "frozen", "list", "map", "set", "tuple", "vector")
-                        .contains(name);
+                || List.of("frozen", "list", "map", "set", "tuple", "vector").contains(name);
     }
 
     /** Refuses a type that is too deep or too large. A change to a user type must check every type that uses it. */
@@ -54,7 +51,7 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
 
     /** Resolves the type of a field of a user type. */
     public CqlType resolveFieldType(TypeName name) {
-        CqlType type = checkSize(resolveType(name, false));
+        CqlType type = checkSize(resolveSubtype(name, false));
         if (type instanceof UserType && type.isMultiCell()) {
             throw createNestingError(name);
         }
@@ -73,7 +70,7 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
         }
         if (name.name().equals("tuple")) {
             return new TupleType(parameters.stream()
-                    .map(parameter -> resolveType(parameter, true))
+                    .map(parameter -> resolveSubtype(parameter, true))
                     .toList());
         }
         if (parameters.size() != (name.name().equals("map") ? 2 : 1)) {
@@ -88,13 +85,19 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
         };
     }
 
+    private CqlType resolveSubtype(TypeName name, boolean isInFrozenType) {
+        CqlType type = resolveType(name, isInFrozenType);
+        if (type == ScalarType.COUNTER) {
+            throw createInvalid("a collection, tuple or user type cannot hold a counter");
+        }
+        return type;
+    }
+
     private CqlType resolveSimpleType(TypeName name) {
         if (name.keyspace() == null && isBuiltInName(name.name())) {
             ScalarType type = ScalarType.findByName(name.name());
             if (type == null) {
-                throw name.name().equals("counter")
-                        ? createUnsupported(UnsupportedFeatures.COUNTERS)
-                        : createSyntaxError(name);
+                throw createSyntaxError(name);
             }
             return type;
         }
@@ -112,7 +115,7 @@ public record TypeResolver(String keyspace, List<UserType> userTypes) {
     private CqlType resolveCollection(Kind kind, List<TypeName> parameters, boolean isInFrozenType) {
         List<CqlType> elementTypes = new ArrayList<>();
         for (TypeName parameter : parameters) {
-            elementTypes.add(resolveType(parameter, isInFrozenType));
+            elementTypes.add(resolveSubtype(parameter, isInFrozenType));
             if (!isInFrozenType && elementTypes.getLast().isMultiCell()) {
                 throw createNestingError(parameter);
             }

@@ -3,6 +3,7 @@ package io.rangeview.query.write;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.coordinator.Database;
+import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
@@ -15,6 +16,7 @@ import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
@@ -32,14 +34,17 @@ public final class BatchPlan implements Plan {
     public record BoundWrite(WritePlan plan, Scope scope) {}
 
     private final boolean isLogged;
+    private final boolean hasIncrements;
     private final UsingClause using;
     private final List<CompiledWrite> writes;
     private final List<ColumnSpecification> variables;
     private final @Nullable ConditionalWriter conditionalWriter;
 
     private BatchPlan(
-            boolean isLogged, UsingClause using, List<CompiledWrite> writes, List<ColumnSpecification> variables) {
-        this.isLogged = isLogged;
+            BatchKind kind, UsingClause using, List<CompiledWrite> writes, List<ColumnSpecification> variables) {
+        CounterRules.checkBatch(kind, using, writes);
+        this.isLogged = kind == BatchKind.LOGGED;
+        this.hasIncrements = writes.stream().anyMatch(CompiledWrite::hasIncrements);
         this.using = using;
         this.writes = writes;
         this.variables = variables;
@@ -78,15 +83,15 @@ public final class BatchPlan implements Plan {
             columnCount += writes.getLast().countColumns();
             checkColumnCount(columnCount);
         }
-        return new BatchPlan(batch.isLogged(), using, writes, compiler.getVariables());
+        return new BatchPlan(batch.kind(), using, writes, compiler.getVariables());
     }
 
     /** Executes the protocol's {@code BATCH} message. */
     public static CompletableFuture<QueryResult> executeBatch(
-            boolean isLogged, List<BoundWrite> boundWrites, Execution execution) {
+            BatchKind kind, List<BoundWrite> boundWrites, Execution execution) {
         List<CompiledWrite> writes =
                 boundWrites.stream().map(write -> write.plan().getWrite()).toList();
-        return new BatchPlan(isLogged, UsingClause.NONE, writes, List.of())
+        return new BatchPlan(kind, UsingClause.NONE, writes, List.of())
                 .sendWrites(execution, index -> boundWrites.get(index).scope());
     }
 
@@ -129,7 +134,9 @@ public final class BatchPlan implements Plan {
             mutations.addStatement(writes.get(index), scopes.apply(index));
         }
         List<PartitionWrite> partitionWrites = mutations.createWrites(
-                execution.schemaVersion(), using.evaluateTimestamp(execution), conditionalWriter);
+                execution.schemaVersion(),
+                hasIncrements ? WriteTimestamp.NONE : using.evaluateTimestamp(execution),
+                conditionalWriter);
         return new ResendGuard(execution, writes, scopes)
                 .sendWrites(
                         partitionWrites,
@@ -137,7 +144,9 @@ public final class BatchPlan implements Plan {
                                 execution,
                                 writes,
                                 scopes,
-                                () -> dispatchWrites(execution.database(), hashedWrites, mutations)));
+                                () -> hasIncrements
+                                        ? WriteDispatcher.sendIncrements(execution, hashedWrites)
+                                        : dispatchWrites(execution.database(), hashedWrites, mutations)));
     }
 
     private CompletableFuture<QueryResult> dispatchWrites(

@@ -1,11 +1,9 @@
 package io.rangeview.query.write;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Expression;
-import io.rangeview.query.parse.UnsupportedFeatures;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.term.Numbers;
 import io.rangeview.query.term.Term;
@@ -47,6 +45,7 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
         BitSet replacedColumnIds = new BitSet();
         for (WriteStatement.Assignment assignment : assignments) {
             CellUpdate update = compileAssignment(assignment.target(), assignment.value());
+            CounterRules.checkAssignment(update);
             int columnId = update.column().id();
             if ((update.kind() == null ? changedColumnIds : replacedColumnIds).get(columnId)) {
                 throw new QueryException(
@@ -101,8 +100,13 @@ record CellUpdateCompiler(TermCompiler compiler, List<Table> views) {
     }
 
     private CellUpdate compileOperation(Column column, Kind kind, Expression operand) {
+        if (column.isCounter()) {
+            return new CellUpdate(
+                    column, kind, null, compiler.compileTerm(operand, column.type(), column.name()), false);
+        }
         if (Numbers.isNumeric(column.type())) {
-            throw createUnsupported(UnsupportedFeatures.COUNTERS);
+            throw createInvalid("column " + column.name() + " has type "
+                    + column.type().getCqlName() + ", and only counters can be incremented");
         }
         if (!(column.type() instanceof CollectionType type)
                 || (kind == Kind.PREPEND && type.kind() != CollectionType.Kind.LIST)) {

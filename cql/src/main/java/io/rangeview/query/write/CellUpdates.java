@@ -24,6 +24,12 @@ record CellUpdates(List<CellUpdate> updates) {
         return selectedUpdates.isEmpty() ? NONE : new CellUpdates(selectedUpdates);
     }
 
+    boolean hasIncrements() {
+        return !updates.isEmpty()
+                && updates.getFirst().kind() != null
+                && updates.getFirst().column().isCounter();
+    }
+
     /** Adds to {@code operations} one upsert for each of {@code clusterings}, unless it would change nothing. */
     void appendUpserts(
             Scope scope,
@@ -83,6 +89,13 @@ record CellUpdates(List<CellUpdate> updates) {
             byte @Nullable [] value,
             Scope scope,
             List<ElementUpdate> elementUpdates) {
+        if (update.column().isCounter()) {
+            if (!QueryOptions.isUnset(value)) {
+                elementUpdates.add(
+                        CounterRules.createIncrement(update.column(), value, kind == ElementUpdate.Kind.REMOVE));
+            }
+            return;
+        }
         Term keyTerm = update.key();
         boolean isList =
                 update.column().type() instanceof CollectionType type && type.kind() == CollectionType.Kind.LIST;

@@ -11,6 +11,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,6 @@ record CompiledWrite(
         @Nullable JsonRow json,
         @Nullable Term copy) {
 
-    private static final List<List<byte[]>> STATIC_CLUSTERING = List.of(List.of());
-
     enum OperationKind {
         INSERT,
         /** Also the deletion of cells. */
@@ -48,6 +47,11 @@ record CompiledWrite(
      * @param operations may be empty
      */
     record Mutation(List<byte[]> partitionKey, List<RowOperation> operations, List<Condition> conditions) {}
+
+    /** Returns whether the statement increments counters. Increments commute, so they have no timestamp and apply in log order. */
+    boolean hasIncrements() {
+        return rowUpdates.hasIncrements() || staticUpdates.hasIncrements();
+    }
 
     List<Mutation> evaluateMutations(Scope boundScope) {
         Scope scope = json == null ? boundScope : json.decodeRow(boundScope);
@@ -90,18 +94,16 @@ record CompiledWrite(
         int ttlSeconds = using.evaluateTtlSeconds(scope, table);
         long readMicros = using.evaluateReadMicros(scope);
         if (!staticUpdates.updates().isEmpty()) {
+            // As in Cassandra, a static counter is incremented for each row that the statement names.
+            int upsertCount = staticUpdates.hasIncrements() ? clusterings.size() : Math.min(1, clusterings.size());
             staticUpdates.appendUpserts(
-                    scope,
-                    clusterings.isEmpty() ? List.of() : STATIC_CLUSTERING,
-                    false,
-                    ttlSeconds,
-                    readMicros,
-                    operations);
+                    scope, Collections.nCopies(upsertCount, List.of()), false, ttlSeconds, readMicros, operations);
             if (restrictions.getClusteringPrefixLength() == 0) {
                 return operations;
             }
         }
-        rowUpdates.appendUpserts(scope, clusterings, kind == OperationKind.INSERT, ttlSeconds, readMicros, operations);
+        boolean hasMarker = kind == OperationKind.INSERT && !table.isCounterTable();
+        rowUpdates.appendUpserts(scope, clusterings, hasMarker, ttlSeconds, readMicros, operations);
         return operations;
     }
 

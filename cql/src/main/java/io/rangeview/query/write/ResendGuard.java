@@ -73,7 +73,7 @@ record ResendGuard(
                 ? Attempt.Confirmation.DOUBTFUL
                 : Attempt.Confirmation.DOUBTFUL_WITH_GENERATED_KEY;
         return writes.stream()
-                .map(write -> write.withConfirmation(confirmation))
+                .map(write -> write.timestamp().attempt() == null ? write : write.withConfirmation(confirmation))
                 .toList();
     }
 

@@ -46,7 +46,8 @@ public final class WritePlan implements Plan {
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         List<CompiledWrite.Mutation> mutations = write.evaluateMutations(execution.scope());
-        WriteTimestamp timestamp = write.using().evaluateTimestamp(execution);
+        WriteTimestamp timestamp =
+                write.hasIncrements() ? WriteTimestamp.NONE : write.using().evaluateTimestamp(execution);
         List<PartitionWrite> writes = new ArrayList<>(mutations.size());
         long byteCount = 0;
         for (CompiledWrite.Mutation mutation : mutations) {
@@ -68,7 +69,9 @@ public final class WritePlan implements Plan {
                                 execution,
                                 List.of(write),
                                 _ -> execution.scope(),
-                                () -> sendWrites(execution.database(), hashedWrites, mutations)));
+                                () -> write.hasIncrements()
+                                        ? WriteDispatcher.sendIncrements(execution, hashedWrites)
+                                        : sendWrites(execution.database(), hashedWrites, mutations)));
     }
 
     private CompletableFuture<QueryResult> sendWrites(

@@ -47,6 +47,7 @@ public final class WritePlanner {
         if (compiler.getTable().isView()) {
             throw createInvalid("cannot modify materialized view " + statement.table() + "; modify its base table");
         }
+        CounterRules.checkStatement(statement, compiler.getTable());
         WritePlanner planner = new WritePlanner(statement, schema, compiler);
         return switch (statement) {
             case WriteStatement.Insert insert -> planner.compileInsert(insert.columnNames(), insert.values());

@@ -13,6 +13,7 @@ import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.OwnerFile;
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
@@ -80,8 +81,13 @@ final class BackupOperations {
             Manifest manifest = BackupFile.decodeJson(fileName, file, Manifest.class);
             RestorePlan plan = new RestorePlan(manifest.schema(), options);
             if (!request.verifyOnly()) {
-                Schema schema = metadataAccess.readLatest().schema();
-                checkLimits(schema, plan.checkConflicts(schema));
+                ClusterMetadata metadata = metadataAccess.readLatest();
+                Schema newSchema = plan.checkConflicts(metadata.schema());
+                checkLimits(metadata.schema(), newSchema);
+                String refusal = metadata.features().findRefusal(newSchema);
+                if (refusal != null) {
+                    throw new AdminException(HTTP_CONFLICT, refusal);
+                }
             }
         } catch (BackupException | QueryException exception) {
             throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
