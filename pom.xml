@@ -24,6 +24,7 @@
     <module>client</module>
     <module>bench</module>
     <module>cli</module>
+    <module>kafka</module>
   </modules>
 
   <properties>

@@ -2,7 +2,8 @@
 parser grammar CqlRead;
 
 select
-    : SELECT JSON_MODIFIER? DISTINCT_MODIFIER? ('*' | selector (',' selector)*) FROM tableName where?
+    : SELECT JSON_MODIFIER? DISTINCT_MODIFIER? ('*' | selector (',' selector)*)
+      FROM (tableName | tableFunction=identifier '(' tableName ')') where?
       (GROUP BY groupBy=expressions)?
       (ORDER BY ordering (',' ordering)*)?
       (PER PARTITION LIMIT partitionLimit=operand)?

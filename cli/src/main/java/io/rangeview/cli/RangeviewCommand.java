@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import io.rangeview.cli.changes.ChangesCommand;
 import io.rangeview.cli.benchmark.BenchCommand;
 import io.rangeview.cli.benchmark.BenchShapesCommand;
 import io.rangeview.cli.chaos.ChaosCommand;
@@ -66,7 +67,7 @@ public final class RangeviewCommand {
                     "Work with data",
                     ShellCommand.class,
                     ImportCommand.class,
-                    ExportCommand.class,
+                    ExportCommand.class, ChangesCommand.class,
                     CompareCommand.class),
             new CommandGroup(
                     "Install",

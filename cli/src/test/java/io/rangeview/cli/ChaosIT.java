@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cli.fixture.CommandResult;
@@ -25,6 +26,13 @@ class ChaosIT {
     }
 
     @Test
+    void rebuildsTheTableFromItsChangeStreamAfterAWipedDisk() throws Exception {
+        CommandResult run = runChaos("--faults=empty-disk", "--during=traffic", "--change-stream").assertSuccess();
+
+        assertThat(run.output()).containsPattern("STREAM .*\\| +2 +\\| +0 ").contains("PASSED");
+    }
+
+    @Test
     void failsOnDriftThatIsNotRepaired() throws Exception {
         CommandResult run = runChaos("--faults=unrepaired-drift", "--during=traffic");
 
@@ -33,11 +41,8 @@ class ChaosIT {
         recheckHistory().assertFailure(1, "P3");
     }
 
-    private CommandResult runChaos(String faults, String activities) throws IOException, InterruptedException {
-        return Launcher.runCommand(
-                "chaos",
-                faults,
-                activities,
+    private CommandResult runChaos(String... options) throws IOException, InterruptedException {
+        Stream<String> commonArguments = Stream.of("chaos",
                 "--seed=1",
                 "--nodes=3",
                 "--ranges=8",
@@ -47,6 +52,7 @@ class ChaosIT {
                 "--set=memory=512m",
                 "--set=request_timeout=8s",
                 "--directory=" + directory);
+ return Launcher.runCommand(Stream.concat(commonArguments, Stream.of(options)).toArray());
     }
 
     private CommandResult recheckHistory() throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.query.read.ChangesPlan;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
@@ -81,7 +82,13 @@ final class Planner {
     }
 
     private Plan planSelect(Statement.Select select, Schema schema) {
-        if (!virtualKeyspaces.contains(select.table().keyspace())) {
+        if (select.readsChanges()) {
+   if (virtualKeyspaces.contains(select.table().keyspace())) {
+      throw QueryException.createInvalid("system table " + select.table() + " has no change stream");
+   }
+   return new ChangesPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
+ }
+ if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
         }
         VirtualTable virtualTable = virtualTables.get(select.table());

@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.schema.ChangeStreams;
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,10 +78,10 @@ class AlterTest {
         QueryResult result = fixture.executeQuery("ALTER TABLE loans WITH cdc = true");
         fixture.executeQuery("ALTER KEYSPACE library WITH durable_writes = false");
 
-        assertThat(fixture.getTable("loans").options()).containsOnlyKeys("cdc", "comment");
+        assertThat(fixture.getTable("loans").options()).containsOnlyKeys("cdc", ChangeStreams.ID_OPTION, "comment");
         assertThat(fixture.getTable("loans").defaultTtlSeconds()).isEqualTo(5);
-        assertThat(result.warnings()).singleElement().asString().contains("no effect");
-        Keyspace keyspace = getSchema().findKeyspace("library");
+        assertThat(result.warnings()).isEmpty();
+ Keyspace keyspace = getSchema().findKeyspace("library");
         assertThat(keyspace.hasDurableWrites()).isFalse();
         assertThat(keyspace.replication()).containsEntry("replication_factor", "3");
         assertThat(keyspace.userTypes()).hasSize(4);

@@ -84,7 +84,10 @@ public final class ChaosCommand extends BaseCommand {
     @Option(names = "--rate", paramLabel = "N", description = "Writes a second (default: ${DEFAULT-VALUE}).")
     int writesPerSecond = 500;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node configuration key. Repeatable.")
+    @Option(names = "--change-stream", description = "Set cdc = true, and rebuild the table from its change stream.")
+ boolean checksChangeStream;
+
+@Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node configuration key. Repeatable.")
     Map<String, String> nodeSettings = new TreeMap<>();
 
     @Option(
@@ -149,7 +152,7 @@ public final class ChaosCommand extends BaseCommand {
                 largeCells,
                 rowCount,
                 writesPerSecond,
-                new TreeMap<>(nodeSettings));
+                checksChangeStream, new TreeMap<>(nodeSettings));
         checkOptionRange("--rounds", options.roundCount(), 1, 100_000);
         parseOptions(options::createClusterSettings);
         return options;

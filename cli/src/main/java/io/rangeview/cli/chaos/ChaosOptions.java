@@ -28,7 +28,7 @@ public record ChaosOptions(
         Profile profile,
         LargeCellMode largeCells,
         int rowCount,
-        int writesPerSecond,
+        int writesPerSecond, boolean checksChangeStream,
         SortedMap<String, String> nodeSettings) {
     /** Returns the faults of a run that names none. A lost node needs a spare node for its share. */
     public static List<Fault> listDefaultFaults(int nodeCount, ReplicaLayout layout) {
@@ -68,7 +68,10 @@ public record ChaosOptions(
         if (!activities.equals(List.of(Activity.values()))) {
             command.append(" --during ").append(formatConstants(activities));
         }
-        nodeSettings.forEach((key, value) -> command.append(" --set " + key + "=" + value));
+        if (checksChangeStream) {
+ command.append(" --change-stream");
+}
+nodeSettings.forEach((key, value) -> command.append(" --set " + key + "=" + value));
         return command.toString();
     }
 

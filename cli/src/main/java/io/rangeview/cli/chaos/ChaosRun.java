@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import org.jspecify.annotations.Nullable;
 import io.rangeview.bench.history.KeyDistribution;
 import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.ShipmentView;
@@ -77,15 +78,19 @@ public final class ChaosRun {
                 true,
                 options.largeCells(),
                 KeyDistribution.RECENT);
-        try (Workload workload = NiloWorkload.connect(connection, workloadOptions)) {
+        try (Workload workload = NiloWorkload.connect(connection, workloadOptions); StreamCheck streamCheck = options.checksChangeStream() ? new StreamCheck(cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList()) : null) {
             workload.recordHistory(historyFile);
             // Completes the file after Ctrl-C, so that the rounds so far can be rechecked.
             Runtime.getRuntime().addShutdownHook(new Thread(workload::close, "chaos-history"));
             var timeline = new Timeline(workload::recordNote, output);
             timeline.recordEvent(options.formatCommand());
             try {
-                loadRows(workload);
+                loadRows(workload, streamCheck);
                 runRounds(cluster, workload, timeline);
+ if (streamCheck != null) {
+ streamCheck.checkTable(timeline);
+}
+ timeline.recordFinish();
                 return workload.getViolations().totalCount() == 0
                         ? Optional.empty()
                         : Optional.of(
@@ -102,8 +107,10 @@ public final class ChaosRun {
         }
     }
 
-    private static void loadRows(Workload workload) {
-        workload.createTable();
+    private static void loadRows(Workload workload, @Nullable StreamCheck streamCheck) { workload.createTable();
+ if (streamCheck != null) {
+ streamCheck.startStream();
+}
         for (ShipmentView view : ShipmentView.values()) {
             workload.createView(view);
             workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);
@@ -135,6 +142,5 @@ public final class ChaosRun {
         }
         timeline.recordEvent("final scan: " + workload.runFinalCheck().rowCountsByTable());
         new Repairs(cluster, timeline).checkNoDrift();
-        timeline.recordFinish();
     }
 }

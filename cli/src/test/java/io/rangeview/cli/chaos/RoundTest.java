@@ -43,7 +43,6 @@ class RoundTest {
                 Profile.PROJECTED,
                 LargeCellMode.COPY,
                 1_000,
-                100,
-                new TreeMap<>()));
+                100, false, new TreeMap<>()));
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor the point after the row
  * @param timeMicros 0 for null, as is {@code batchId}
- * @param generation the table's id after the row, which each truncation raises; 0 for null
+ * @param generation rises with each truncation, in all ranges alike. It is the table's id, or just below the id that the next truncation assigns
  */
 public record ChangeHeader(
         ChangeOperation operation, ChangeCursor cursor, long timeMicros, long batchId, int generation) {
@@ -34,7 +34,7 @@ public record ChangeHeader(
         writeValue(cursor.encodeText(), rows);
         writeBigint(timeMicros != 0, TimeUnit.MICROSECONDS.toMillis(timeMicros), rows);
         writeBigint(batchId != 0, batchId, rows);
-        writeBigint(generation != 0, generation, rows);
+        writeBigint(true, generation, rows);
         writeBigint(operation.coversWholeRange(), cursor.firstToken(), rows);
         writeBigint(operation.coversWholeRange(), cursor.lastToken(), rows);
     }

@@ -9,7 +9,8 @@ import java.util.List;
  * A read of the changes after {@code cursor}. Each row of its result has a {@link ChangeHeader}; the key columns; the old and the new
  * value of each of {@code valueColumnIds}; and the set of the names of those whose values a truncation has removed, or null.
  *
- * @param rowLimit the most rows to return; positive. A result also ends after the row with which it reaches 1 MiB
+ * @param rowLimit the most rows to return. A result also ends after the row with which it reaches 1 MiB. With 0, the result is one
+ *     {@link ChangeOperation#START} row
  */
 public record ChangeRequest(
         int tableId, long schemaVersion, ChangeCursor cursor, List<Integer> valueColumnIds, int rowLimit)

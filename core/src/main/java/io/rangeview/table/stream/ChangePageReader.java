@@ -76,6 +76,9 @@ public final class ChangePageReader {
                         && !log.visitImages(startPosition, lastIndex, this::addChange))) {
             return Optional.empty();
         }
+        if (request.rowLimit() == 0) {
+            return Optional.of(createStartResult(startPosition));
+        }
         memoryReserver.accept(resultBytes);
         if (!loadLargeValues()) {
             return Optional.empty();
@@ -90,11 +93,23 @@ public final class ChangePageReader {
         if (isFull()) {
             return Optional.of(new ReadResult(changes.size(), rows.finishArray(), null, List.of()));
         }
-        new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()).writeValues(rows);
+        return Optional.of(finishResult(new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()), changes.size(), rows));
+    }
+
+    /** The earliest cursor gets no position, which the next trimming would expire before a consumer of many ranges has used it. */
+    private ReadResult createStartResult(ImagePosition position) {
+        ChangeCursor cursor = request.cursor().index() == ChangeCursor.EARLIEST_INDEX ? request.cursor() : createCursor(position);
+        ChangeImage firstImage = changes.isEmpty() ? null : changes.getFirst().image();
+        int generation = firstImage == null ? table.id() : firstImage.tableId() - (firstImage.kind() == ChangeImage.Kind.TRUNCATE ? 1 : 0);
+        return finishResult(new ChangeHeader(ChangeOperation.START, cursor, 0, 0, generation), 0, new ByteWriter());
+    }
+
+    private ReadResult finishResult(ChangeHeader lastHeader, int earlierRowCount, ByteWriter rows) {
+        lastHeader.writeValues(rows);
         for (int index = 0; index < countValuesAfterHeader(); index++) {
             ChangeHeader.writeValue(null, rows);
         }
-        return Optional.of(new ReadResult(changes.size() + 1, rows.finishArray(), null, List.of()));
+        return new ReadResult(earlierRowCount + 1, rows.finishArray(), null, List.of());
     }
 
     private @Nullable ImagePosition findStartPosition(ImagePosition endPosition) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table option of Cassandra 3 to 5 that has no effect. The schema records it for {@code DESCRIBE} and for drivers,
+ * A table option of Cassandra 3 to 5 that has no effect, except for {@link #CDC}. The schema records it for {@code DESCRIBE} and for drivers,
  * which see Cassandra's default where a table does not set it.
  */
 public enum RecordedOption {
@@ -71,7 +71,7 @@ public enum RecordedOption {
 
     /** Returns the option's value in {@code table}, encoded as {@link #getTypeName}. */
     public byte[] encodeValue(Table table) {
-        String text = table.options().getOrDefault(getCqlName(), defaultText);
+        String text = TableOptions.getVisibleOptions(table).getOrDefault(getCqlName(), defaultText);
         return switch (kind) {
             case TEXT -> Values.encodeText(OptionText.parseStrings(text).getFirst());
             case BOOLEAN -> Values.encodeBoolean(Boolean.parseBoolean(text));

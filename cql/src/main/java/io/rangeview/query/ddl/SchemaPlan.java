@@ -174,10 +174,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         return switch (statement) {
             case CreateKeyspace create -> KeyspaceChanges.getWarnings(create.properties(), metadata);
             case AlterKeyspace alter -> KeyspaceChanges.getWarnings(alter.properties(), metadata);
-            case CreateTable create -> TableOptions.getWarnings(create.options().properties());
-            case AlterTable alter
-            when alter.alteration() instanceof Alteration.SetOptions options ->
-                TableOptions.getWarnings(options.properties());
+            
             default -> List.of();
         };
     }

@@ -1,5 +1,6 @@
 package io.rangeview.query.ddl;
 
+import io.rangeview.schema.ChangeStreams;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.Expression;
@@ -28,7 +29,8 @@ public final class TableOptions {
 
     private static final int MAX_TTL_SECONDS = 630_720_000;
     private static final int MAX_BUCKET_COUNT = 64;
-    private static final String COPY = "copy";
+    private static final String CDC = "cdc";
+private static final String COPY = "copy";
     private static final String REFERENCE = "reference";
     private static final Duration LOWEST_MAX_STALENESS = Duration.ofSeconds(1);
     private static final Duration HIGHEST_MAX_STALENESS = Duration.ofDays(365);
@@ -37,7 +39,7 @@ public final class TableOptions {
 
     /** Returns the CQL text of each option that was set or differs from its default, by name. */
     public static Map<String, String> formatOptions(Table table) {
-        Map<String, String> options = new TreeMap<>(table.options());
+ Map<String, String> options = getVisibleOptions(table);
         if (table.defaultTtlSeconds() != 0) {
             options.put(DEFAULT_TIME_TO_LIVE, String.valueOf(table.defaultTtlSeconds()));
         }
@@ -61,6 +63,15 @@ public final class TableOptions {
 
     public static String formatLargeCells(ViewDefinition view) {
         return view.referencesLargeCells() ? REFERENCE : COPY;
+    }
+
+    /** Omits the stream's id, and a {@code cdc = true} that an earlier release has stored without starting a stream. */
+    static Map<String, String> getVisibleOptions(Table table) {
+        Map<String, String> options = new TreeMap<>(table.options());
+        if (options.remove(ChangeStreams.ID_OPTION) == null) {
+            options.remove(CDC, "true");
+        }
+        return options;
     }
 
     static Table applyOptions(Table table, List<Property> properties) {
@@ -96,18 +107,14 @@ public final class TableOptions {
         return false;
     }
 
-    static List<String> getWarnings(List<Property> properties) {
-        for (Property property : properties) {
-            if (property.name().equals(RecordedOption.CDC.getCqlName()) && PropertyValues.getBoolean(property)) {
-                return List.of("cdc = true has no effect: there is no change data capture");
-            }
-        }
-        return List.of();
-    }
-
     private static Table applyOption(Table table, Property property) {
         return switch (property.name()) {
-            case DEFAULT_TIME_TO_LIVE -> applyDefaultTtl(table, property);
+            case CDC -> applyCdc(table, property);
+ case ChangeStreams.RETENTION_OPTION -> {
+    checkBaseTable(table);
+    yield putOption(table, property.name(), String.valueOf(PropertyValues.getInteger(property, 1, MAX_TTL_SECONDS)));
+ }
+ case DEFAULT_TIME_TO_LIVE -> applyDefaultTtl(table, property);
             case MAX_STALENESS ->
                 table.withView(getView(table, property).withMaxStalenessMillis(parseMaxStalenessMillis(property)));
             case BUCKETS -> {
@@ -152,8 +159,26 @@ public final class TableOptions {
         if (option == null) {
             throw PropertyValues.createError("unknown table option " + property.name());
         }
+        return putOption(table, property.name(), option.formatValue(property));
+    }
+
+    private static Table applyCdc(Table table, Property property) {
+        boolean isEnabled = PropertyValues.getBoolean(property);
+        if (isEnabled) {
+            checkBaseTable(table);
+        }
+        return ChangeStreams.setEnabled(recordOption(table, property), isEnabled);
+    }
+
+    private static void checkBaseTable(Table table) {
+        if (table.isView()) {
+            throw createInvalid("a view has no change stream; set the cdc options on its base table");
+        }
+    }
+
+    private static Table putOption(Table table, String name, String text) {
         Map<String, String> options = new TreeMap<>(table.options());
-        options.put(property.name(), option.formatValue(property));
+        options.put(name, text);
         return table.withOptions(options);
     }
 

@@ -15,9 +15,11 @@ public sealed interface Statement
 
     record Selector(Expression expression, @Nullable String alias) {}
 
-    /** @param selectors empty for {@code *} */
-    record Select(
-            TableName table,
+    /**
+ * @param readsChanges whether the source is {@code changes(table)}
+ * @param selectors empty for {@code *}
+ */
+ record Select(TableName table, boolean readsChanges,
             boolean isJson,
             boolean isDistinct,
             List<Selector> selectors,

@@ -1,0 +1,127 @@
+package io.rangeview.cli.changes;
+
+import java.util.ArrayList;
+import io.rangeview.cli.command.BaseCommand;
+import java.io.BufferedOutputStream;
+import io.rangeview.client.stream.ChangeConsumer;
+import io.rangeview.client.stream.ChangeStream;
+import java.util.concurrent.CountDownLatch;
+import io.rangeview.cli.command.CqlConnectionArguments;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import java.time.Duration;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.rangeview.cli.command.QualifiedName;
+import io.rangeview.client.stream.StreamPosition;
+import java.util.concurrent.TimeUnit;
+import io.rangeview.client.stream.Change;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the change stream of a table. */
+@Command(name = "changes", description = "Print the changes of a table with cdc = true, as JSON Lines.")
+public final class ChangesCommand extends BaseCommand {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
+    private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
+
+    @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
+    QualifiedName tableName;
+
+    @Option(names = "--from-start", description = "Start at the oldest retained change instead of now, unless the cursor file has a position.")
+    boolean readsFromStart;
+
+    @Option(names = "--cursor-file", paramLabel = "FILE", description = "Continue from the position in this file, and keep it current.")
+    @Nullable Path cursorPath;
+
+    @Option(names = "--follow", description = "Keep printing new changes. Otherwise exit after the writes that were acknowledged before the start.")
+    boolean isFollowing;
+
+    @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "Print only these columns besides the key.")
+    List<String> columnNames = new ArrayList<>();
+
+    @Option(names = "--retry-timeout", paramLabel = "SECONDS", description = "Stop when the reads of one range have failed for this long (default: 120, and no limit with --follow).")
+    @Nullable Integer retryTimeoutSeconds;
+
+    @Mixin
+    CqlConnectionArguments connection;
+
+    private final CountDownLatch completion = new CountDownLatch(1);
+    private volatile boolean isStopRequested;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        int timeoutSeconds = Objects.requireNonNullElse(retryTimeoutSeconds, isFollowing ? Integer.MAX_VALUE : 120);
+        checkOptionRange("--retry-timeout", timeoutSeconds, 0, Integer.MAX_VALUE);
+        CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
+        StreamPosition position = cursorFile == null ? null : cursorFile.loadPosition();
+        try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
+            ChangeStream stream = new ChangeStream(session, tableName.keyspace(), tableName.name(), columnNames.stream().map(String::strip).toList());
+            if (position == null) {
+                position = readStartPosition(stream, cursorFile);
+            }
+            Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting, "changes-shutdown"));
+            printChanges(stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds)), cursorFile);
+        } finally {
+            completion.countDown();
+        }
+        return ExitCode.OK;
+    }
+
+    private StreamPosition readStartPosition(ChangeStream stream, @Nullable CursorFile cursorFile) throws IOException {
+        StreamPosition position = readsFromStart ? stream.readEarliestPosition() : stream.readLatestPosition();
+        if (cursorFile != null) {
+            cursorFile.savePosition(position);
+        }
+        if (!readsFromStart) {
+            getErrorOutput().println("Starting after the latest change; --from-start also prints the retained ones.");
+        }
+        return position;
+    }
+
+    /** A position is saved only after its changes are printed, so a crash or a closed pipe repeats changes and loses none. */
+    private void printChanges(ChangeConsumer consumer, @Nullable CursorFile cursorFile) throws IOException, InterruptedException {
+        // System.out would hide a closed pipe or a full disk.
+        ChangeWriter writer = new ChangeWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES));
+        boolean hasUnsavedChanges = false;
+        DriverException readFailure = null;
+        try {
+            while (!isStopRequested && (isFollowing || !consumer.hasCaughtUp())) {
+                List<Change> changes = consumer.pollChanges(POLL_TIMEOUT);
+                writer.writeChanges(changes);
+                hasUnsavedChanges |= !changes.isEmpty();
+                if (hasUnsavedChanges && cursorFile != null && cursorFile.isSaveDue()) {
+                    cursorFile.savePosition(consumer.getPosition());
+                    hasUnsavedChanges = false;
+                }
+            }
+        } catch (DriverException failure) {
+            readFailure = failure;
+        }
+        if (cursorFile != null) {
+            cursorFile.savePosition(consumer.getPosition());
+        }
+        if (readFailure != null) {
+            throw readFailure;
+        }
+    }
+
+    /** Lets a signal end the command between two pages, so that the cursor file matches the output. */
+    private void stopPrinting() {
+        isStopRequested = true;
+        try {
+            var _ = completion.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

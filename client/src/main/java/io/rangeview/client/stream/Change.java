@@ -1,0 +1,79 @@
+package io.rangeview.client.stream;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+import com.datastax.oss.driver.api.core.cql.Row;
+
+/** One change of a row or of a partition's static cells, or one truncation of the whole table. */
+public final class Change {
+    private final Operation operation;
+    private final Row row;
+    private final ChangeLayout layout;
+
+    /** What has happened to the row. The expiry of only some of its values is an update. */
+    public enum Operation {
+        INSERT,
+        UPDATE,
+        DELETE,
+        EXPIRE,
+        TRUNCATE;
+
+        private final String text = name().toLowerCase(Locale.ROOT);
+
+        public String getText() {
+            return text;
+        }
+    }
+
+    Change(Operation operation, Row row, ChangeLayout layout) {
+        this.operation = operation;
+        this.row = row;
+        this.layout = layout;
+    }
+
+    public Operation getOperation() {
+        return operation;
+    }
+
+    /** Returns the result row, whose columns have names such as {@code key_id}, {@code old_status} and {@code new_status}. */
+    public Row getRow() {
+        return row;
+    }
+
+    public ChangeLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the cluster time of the change. It is null only for a truncation whose records are no longer retained. */
+ public @Nullable Instant getTime() { return row.getInstant(ResultColumns.TIME);
+    }
+
+    /** Returns the number that all changes of one logged batch of several partitions share, or null. */
+    public @Nullable Long getBatchId() {
+        return row.isNull(ResultColumns.BATCH_ID) ? null : row.getLong(ResultColumns.BATCH_ID);
+    }
+
+    public boolean hasOldRow() {
+        return operation != Operation.INSERT && operation != Operation.TRUNCATE;
+    }
+
+    public boolean hasNewRow() {
+        return operation == Operation.INSERT || operation == Operation.UPDATE;
+    }
+
+    /** Returns the key columns, and the static columns if the clustering columns are null, or else the regular ones. */
+    public List<ChangeColumn> getRowColumns() {
+        List<ChangeColumn> keyColumns = layout.getKeyColumns();
+        return layout.getRowColumns(row.isNull(keyColumns.get(keyColumns.size() - 1).getOldIndex()));
+    }
+
+    /** Returns the columns that are null although they had a large value, which a later truncation has removed. */
+    public Set<String> getOmittedColumnNames() {
+        int index = row.size() - 1;
+        return row.isNull(index) ? Set.of() : requireNonNull(row.getSet(index, String.class));
+    }
+}

@@ -1,0 +1,196 @@
+package io.rangeview.client.stream;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Reads all ranges of a change stream in turn, and returns each change once, in the order of its row. Not thread-safe. It starts reads only
+ * within {@link #pollChanges}, so it needs no closing.
+ *
+ * <p>Each range has its own record of a truncation. A range that reaches one waits until all have, and the consumer then returns one
+ * truncation. So the changes before it are exactly those that it has removed.
+ */
+public final class ChangeConsumer {
+    /** Each holds a page of about 1 MiB. */
+    private static final int MAX_PENDING_READS = 32;
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Function<String, CompletionStage<AsyncResultSet>> pageReader;
+    private final long retryTimeoutNanos;
+    private final List<RangeReader> ranges = new ArrayList<>();
+    private final Queue<RangeReader> scheduledRanges = new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
+    
+    private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private long generation;
+    private int pendingReadCount;
+
+    private static final class RangeReader {
+        private String cursor;
+        private long nextReadNanos = System.nanoTime();
+        private @Nullable Long firstFailureNanos;
+        private boolean hasReachedEnd;
+
+        /** The next row if it has a later generation. The range then waits for the others. */
+ private @Nullable Row blockedRow;
+
+        RangeReader(String cursor) {
+            this.cursor = cursor;
+        }
+    }
+
+    private static final class Answer {
+        private final RangeReader range;
+        private final CompletableFuture<AsyncResultSet> page;
+
+        Answer(RangeReader range, CompletableFuture<AsyncResultSet> page) {
+            this.range = range;
+            this.page = page;
+        }
+    }
+
+    ChangeConsumer(Function<String, CompletionStage<AsyncResultSet>> pageReader, StreamPosition position, Duration retryTimeout) {
+        this.pageReader = pageReader;
+        this.retryTimeoutNanos = TimeUnit.NANOSECONDS.convert(retryTimeout);
+        this.generation = position.getGeneration();
+        position.getCursors().forEach(cursor -> ranges.add(new RangeReader(cursor)));
+        scheduledRanges.addAll(ranges);
+    }
+
+    /**
+     * Returns the next changes, or none if there are none within {@code timeout}. After an exception the position is unchanged, and the call may be repeated.
+     *
+     * @throws com.datastax.oss.driver.api.core.DriverException if a cursor has expired, the table has no stream, or reads have failed for the retry timeout
+     */
+    public List<Change> pollChanges(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+        List<Change> changes = new ArrayList<>();
+        do {
+            long waitNanos = Math.min(startDueReads(), deadlineNanos - System.nanoTime());
+            Answer answer = answers.poll(waitNanos, TimeUnit.NANOSECONDS);
+            if (answer != null) {
+                pendingReadCount--;
+                handleAnswer(answer, changes);
+            }
+        } while (changes.isEmpty() && deadlineNanos - System.nanoTime() > 0);
+        return changes;
+    }
+
+    /** Returns the position after the changes that {@link #pollChanges} has returned. Store it together with their effects. */
+    public StreamPosition getPosition() {
+        return new StreamPosition(generation, ranges.stream().map(range -> range.cursor).collect(Collectors.toList()));
+    }
+
+    /** Returns whether {@link #pollChanges} has returned every write that was acknowledged before this consumer was created. */
+    public boolean hasCaughtUp() {
+        return ranges.stream().allMatch(range -> range.hasReachedEnd);
+    }
+
+    /** Returns the time until the next read can start without another answer. */
+    private long startDueReads() {
+        long nowNanos = System.nanoTime();
+        while (pendingReadCount < MAX_PENDING_READS && !scheduledRanges.isEmpty()) {
+            RangeReader range = scheduledRanges.element();
+            if (range.nextReadNanos - nowNanos > 0) {
+                return range.nextReadNanos - nowNanos;
+            }
+            CompletableFuture<AsyncResultSet> page = pageReader.apply(range.cursor).toCompletableFuture();
+            scheduledRanges.remove();
+            range.nextReadNanos = nowNanos + POLL_INTERVAL_NANOS;
+            pendingReadCount++;
+            page.whenComplete((result, failure) -> answers.add(new Answer(range, page)));
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void handleAnswer(Answer answer, List<Change> changes) {
+        RangeReader range = answer.range;
+        try {
+            readPage(range, answer.page.join(), changes);
+            range.firstFailureNanos = null;
+        } catch (CompletionException failure) {
+            scheduledRanges.add(range);
+            throwUnlessRetriable(range, failure);
+            return;
+        }
+        if (range.blockedRow == null) { scheduledRanges.add(range); } else if (pendingReadCount == 0 && scheduledRanges.isEmpty()) {
+            changes.add(passTruncation());
+        }
+    }
+
+    private void readPage(RangeReader range, AsyncResultSet page, List<Change> changes) {
+        ChangeLayout layout = null;
+        for (Row row : page.currentPage()) {
+            if (getGeneration(row) > generation) {
+ range.blockedRow = row;
+ return;
+}
+String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
+            if (operationText.equals("end")) {
+                range.cursor = getCursor(row);
+                range.hasReachedEnd = true;
+                return;
+            }
+            layout = layout == null ? new ChangeLayout(page.getColumnDefinitions()) : layout;
+            Change change = new Change(Change.Operation.valueOf(operationText.toUpperCase(Locale.ROOT)), row, layout);
+            range.cursor = getCursor(row);
+            // A replica that has trimmed less can start the earliest cursor before a truncation that the position has passed.
+ if (change.getOperation() != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
+                changes.add(change);
+            }
+        }
+        range.nextReadNanos = System.nanoTime();
+    }
+
+    /**
+     * Returns the earliest truncation at which a range waits. A range may have applied two as one, and one that started after a truncation
+     * waits at another row.
+     */
+    private Change passTruncation() {
+        Row row = ranges.stream()
+                .map(range -> requireNonNull(range.blockedRow))
+                .min(Comparator.comparingLong(ChangeConsumer::getGeneration).thenComparing(blockedRow -> !"truncate".equals(blockedRow.getString(ResultColumns.OPERATION))))
+                .orElseThrow();
+        generation = getGeneration(row);
+        ranges.forEach(range -> range.blockedRow = null);
+        scheduledRanges.addAll(ranges);
+        return new Change(Change.Operation.TRUNCATE, row, new ChangeLayout(row.getColumnDefinitions()));
+    }
+
+    private void throwUnlessRetriable(RangeReader range, CompletionException failure) {
+        long nowNanos = System.nanoTime();
+        if (range.firstFailureNanos == null) {
+            range.firstFailureNanos = nowNanos;
+        }
+        Throwable cause = failure.getCause();
+        if (cause instanceof QueryValidationException || nowNanos - range.firstFailureNanos >= retryTimeoutNanos) {
+            throw cause instanceof RuntimeException ? (RuntimeException) cause : failure;
+        }
+    }
+
+    private static String getCursor(Row row) {
+        return requireNonNull(row.getString(ResultColumns.CURSOR));
+    }
+
+    private static long getGeneration(Row row) {
+        return row.getLong(ResultColumns.GENERATION);
+    }
+}

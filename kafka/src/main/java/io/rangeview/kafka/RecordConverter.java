@@ -1,0 +1,92 @@
+package io.rangeview.kafka;
+
+import io.rangeview.client.stream.ChangeColumn;
+import io.rangeview.client.stream.ChangeLayout;
+import java.util.HashMap;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import static java.util.Objects.requireNonNull;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import io.rangeview.client.stream.Change;
+import java.util.Date;
+import org.apache.kafka.connect.data.Timestamp;
+
+/** Builds the keys and values of the records of one layout. A value has the fields that {@code rangeview changes} prints. */
+final class RecordConverter {
+    private final ChangeLayout layout;
+    private final Map<String, ValueConverter> convertersByName = new HashMap<>();
+    private final Schema keySchema;
+    private final Schema rowSchema;
+    private final Schema valueSchema;
+
+    RecordConverter(ChangeLayout layout) {
+        this.layout = layout;
+        layout.getAllColumns().forEach(column -> convertersByName.put(column.getName(), ValueConverter.createConverter(column.getType())));
+        keySchema = createRowSchema("io.rangeview.Key", layout.getKeyColumns());
+        rowSchema = createRowSchema("io.rangeview.Row", layout.getAllColumns());
+        valueSchema = SchemaBuilder.struct()
+                .name("io.rangeview.Change")
+                .field("operation", Schema.STRING_SCHEMA)
+                .field("time", Timestamp.builder().optional().build())
+                .field("batch_id", Schema.OPTIONAL_STRING_SCHEMA)
+                .field("key", keySchema)
+                .field("old", rowSchema)
+                .field("new", rowSchema)
+                .field("omitted", SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build())
+                .build();
+    }
+
+    ChangeLayout getLayout() {
+        return layout;
+    }
+
+    Schema getKeySchema() {
+        return keySchema;
+    }
+
+    Schema getValueSchema() {
+        return valueSchema;
+    }
+
+    @Nullable Struct convertKey(Change change) {
+        return change.getOperation() == Change.Operation.TRUNCATE ? null : convertRow(change, keySchema, layout.getKeyColumns(), ChangeColumn::getOldIndex);
+    }
+
+    Struct convertValue(Change change) {
+        Instant time = change.getTime();
+        Set<String> omittedNames = change.getOmittedColumnNames();
+        return new Struct(valueSchema)
+                .put("operation", change.getOperation().getText())
+                .put("time", time == null ? null : Date.from(time))
+                .put("batch_id", Objects.toString(change.getBatchId(), null))
+                .put("key", convertKey(change))
+                .put("old", change.hasOldRow() ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getOldIndex) : null)
+                .put("new", change.hasNewRow() ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getNewIndex) : null)
+                .put("omitted", omittedNames.isEmpty() ? null : List.copyOf(omittedNames));
+    }
+
+    private Schema createRowSchema(String name, List<ChangeColumn> columns) {
+        SchemaBuilder builder = SchemaBuilder.struct().name(name).optional();
+        columns.forEach(column -> builder.field(column.getName(), getConverter(column).schema()));
+        return builder.build();
+    }
+
+    private Struct convertRow(Change change, Schema schema, List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes) {
+        Struct struct = new Struct(schema);
+        for (ChangeColumn column : columns) {
+            struct.put(column.getName(), getConverter(column).convertValue(change.getRow().getBytesUnsafe(indexes.applyAsInt(column))));
+        }
+        return struct;
+    }
+
+    private ValueConverter getConverter(ChangeColumn column) {
+        return requireNonNull(convertersByName.get(column.getName()));
+    }
+}

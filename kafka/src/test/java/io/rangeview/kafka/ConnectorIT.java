@@ -1,0 +1,150 @@
+package io.rangeview.kafka;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpClient;
+
+/** Runs the packaged plugin in a real worker, between a node that requires credentials and a real broker. */
+class ConnectorIT {
+    private static final String ADDRESS_PREFIX = "127.201." + ProcessHandle.current().pid() % 256;
+    private static final String HOST = ADDRESS_PREFIX + ".1";
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final ObjectMapper json = new ObjectMapper();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void deliversEachChangeOnceAcrossACrashOfTheWorkerAndARestartOfTheNode() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            kafka.startBroker();
+            Process worker = kafka.startWorker();
+            runRangeview("cluster", "start", "--directory", getClusterDirectory(), "--nodes=1", "--ranges=8", "--memory=512m", "--address-prefix", ADDRESS_PREFIX, "--set=require_credentials=true");
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TYPE k.address (city text, zip int);
+                    CREATE TABLE k.t (id int PRIMARY KEY, status text, price decimal, due timestamp, photo blob,
+                        stops list<frozen<address>>, sizes map<text, tinyint>, pair tuple<boolean, inet>) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id, status, price, due, photo, stops, sizes, pair)
+                        VALUES (0, 'new', 1.50, 1000, 0x0102, [{city: 'Oslo'}], {'a': 1}, (true, '10.0.0.1'));""");
+            createConnector(kafka);
+            try (var consumer = openConsumer(kafka)) {
+                ConsumerRecord<String, String> insert = readRecords(consumer, 1).getFirst();
+                assertThat(insert.key()).isEqualTo("{\"id\":0}");
+                assertThat(json.readTree(insert.value()).get("new")).isEqualTo(json.readTree("""
+                        {"id": 0, "status": "new", "price": "1.50", "due": 1000, "photo": "AQI=", "sizes": {"a": 1},
+                         "stops": [{"city": "Oslo", "zip": null}], "pair": {"field1": true, "field2": "10.0.0.1"}}"""));
+
+                executeCql(formatUpdates("loaded"));
+                assertThat(readOperations(consumer, 20)).containsOnly("insert");
+                worker.destroyForcibly().waitFor();
+                executeCql(formatUpdates("delivered") + "TRUNCATE k.t;");
+                runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+                kafka.startWorker();
+                runRangeview("cluster", "start", "--directory", getClusterDirectory());
+                executeCql("INSERT INTO k.t (id) VALUES (1); DELETE FROM k.t WHERE id = 1;");
+
+                List<String> operations = readOperations(consumer, 23);
+                assertThat(operations.subList(0, 20)).containsOnly("update");
+                assertThat(operations.subList(20, 23)).containsExactly("truncate", "insert", "delete");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    private static String formatUpdates(String status) {
+        return IntStream.rangeClosed(1, 20).mapToObj(id -> "UPDATE k.t SET status = '" + status + "' WHERE id = " + id + ";").collect(Collectors.joining());
+    }
+
+    private void createConnector(KafkaProcesses kafka) throws Exception {
+        String configuration = json.writeValueAsString(Map.of(
+                "connector.class", RangeviewSourceConnector.class.getName(),
+                "exactly.once.support", "required",
+                "rangeview.contact.points", HOST,
+                "rangeview.tables", "k.t",
+                "rangeview.username", "reader",
+                "rangeview.password", "connector-password",
+                "rangeview.trusted.certificate", getClusterDirectory() + "/ca.crt"));
+        HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/config"))
+                .header("Content-Type", "application/json")
+                .PUT(HttpRequest.BodyPublishers.ofString(configuration))
+                .build();
+        String lastFailure = "";
+        try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < TIMEOUT.toNanos(); Thread.sleep(200)) {
+                try {
+                    HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+                    if (response.statusCode() / 100 == 2) {
+                        return;
+                    }
+                    lastFailure = response.body();
+                } catch (IOException failure) {
+                    lastFailure = failure.toString();
+                }
+            }
+        }
+        throw new AssertionError("the worker did not accept the connector: " + lastFailure);
+    }
+
+    private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka) {
+        Map<String, Object> properties = Map.of("bootstrap.servers", kafka.getBrokerAddress(), "isolation.level", "read_committed", "auto.offset.reset", "earliest");
+        var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        consumer.assign(List.of(new TopicPartition("rangeview.k.t", 0)));
+        return consumer;
+    }
+
+    private static List<ConsumerRecord<String, String>> readRecords(KafkaConsumer<String, String> consumer, int expectedCount) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        while (records.size() < expectedCount && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+            consumer.poll(Duration.ofMillis(200)).forEach(records::add);
+        }
+        assertThat(records).hasSize(expectedCount);
+        return records;
+    }
+
+    private List<String> readOperations(KafkaConsumer<String, String> consumer, int expectedCount) throws IOException {
+        List<String> operations = new ArrayList<>();
+        for (ConsumerRecord<String, String> record : readRecords(consumer, expectedCount)) {
+            operations.add(json.readTree(record.value()).get("operation").asText());
+        }
+        return operations;
+    }
+
+    private String getClusterDirectory() {
+        return directory.resolve("cluster").toString();
+    }
+
+    private void executeCql(String statements) throws Exception {
+        runRangeview("shell", "--host", HOST, "--cluster-directory", getClusterDirectory(), "-e", statements);
+    }
+
+    private void runRangeview(String... arguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("rangeview.launcher")));
+        command.addAll(List.of(arguments));
+        Path outputFile = directory.resolve("command.log");
+        int exitCode = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile()).start().waitFor();
+        assertThat(exitCode).as(Files.readString(outputFile)).isZero();
+    }
+}
