@@ -14,6 +14,10 @@
   <dependencySets>
     <dependencySet>
       <scope>runtime</scope>
+      <!-- The worker provides it. -->
+      <excludes>
+        <exclude>org.slf4j:slf4j-api</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -1,8 +1,8 @@
 package io.rangeview.cli;
 
-import io.rangeview.cli.changes.ChangesCommand;
 import io.rangeview.cli.benchmark.BenchCommand;
 import io.rangeview.cli.benchmark.BenchShapesCommand;
+import io.rangeview.cli.changes.ChangesCommand;
 import io.rangeview.cli.chaos.ChaosCommand;
 import io.rangeview.cli.cluster.ArchiveClassesCommand;
 import io.rangeview.cli.cluster.ClusterCommand;
@@ -67,7 +67,8 @@ public final class RangeviewCommand {
                     "Work with data",
                     ShellCommand.class,
                     ImportCommand.class,
-                    ExportCommand.class, ChangesCommand.class,
+                    ExportCommand.class,
+                    ChangesCommand.class,
                     CompareCommand.class),
             new CommandGroup(
                     "Install",

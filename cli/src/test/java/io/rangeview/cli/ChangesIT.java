@@ -1,23 +1,23 @@
 package io.rangeview.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Collectors;
-import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.DriverException;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.rangeview.cli.fixture.ProcessCluster;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.datastax.oss.driver.api.core.cql.Row;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.ProcessCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class ChangesIT {
     private static ProcessCluster cluster;
@@ -38,18 +38,22 @@ class ChangesIT {
 
     @Test
     void printsEachKindOfChangeOnceAcrossRuns() throws Exception {
-        session.execute("CREATE TABLE k.stops (id int, stop int, driver text STATIC, status text, PRIMARY KEY (id, stop)) WITH cdc = true");
+        session.execute(
+                "CREATE TABLE k.stops (id int, stop int, driver text STATIC, status text, PRIMARY KEY (id, stop)) WITH cdc = true");
         session.execute("INSERT INTO k.stops (id, stop, driver, status) VALUES (1, 2, 'd', 'new')");
-        assertThat(readChanges("stops")).containsExactly(
-                "insert {id:1,stop:null} null {id:1,stop:null,driver:d}", "insert {id:1,stop:2} null {id:1,stop:2,status:new}");
+        assertThat(readChanges("stops"))
+                .containsExactly(
+                        "insert {id:1,stop:null} null {id:1,stop:null,driver:d}",
+                        "insert {id:1,stop:2} null {id:1,stop:2,status:new}");
 
         session.execute("UPDATE k.stops SET status = 'lost' WHERE id = 1 AND stop = 2 IF status = 'old'");
         session.execute("ALTER TABLE k.stops ADD tags set<int>");
         session.execute("UPDATE k.stops SET tags = tags + {7} WHERE id = 1 AND stop = 2");
         session.execute("DELETE FROM k.stops WHERE id = 1 AND stop > 0");
-        assertThat(readChanges("stops")).containsExactly(
-                "update {id:1,stop:2} {id:1,stop:2,status:new,tags:null} {id:1,stop:2,status:new,tags:[7]}",
-                "delete {id:1,stop:2} {id:1,stop:2,status:new,tags:[7]} null");
+        assertThat(readChanges("stops"))
+                .containsExactly(
+                        "update {id:1,stop:2} {id:1,stop:2,status:new,tags:null} {id:1,stop:2,status:new,tags:[7]}",
+                        "delete {id:1,stop:2} {id:1,stop:2,status:new,tags:[7]} null");
         assertThat(readChanges("stops")).isEmpty();
     }
 
@@ -73,15 +77,21 @@ class ChangesIT {
     @Test
     void thePartsOfALoggedBatchShareAnId() {
         session.execute("CREATE TABLE k.parts (id int PRIMARY KEY, a int, b int) WITH cdc = true");
-        List<Row> starts = session.execute("SELECT * FROM changes(k.parts) WHERE cursor = 'latest'").all();
-        session.execute("BEGIN BATCH UPDATE k.parts SET a = 1 WHERE id = 1; UPDATE k.parts SET a = 2 WHERE id = 3; APPLY BATCH");
+        List<Row> starts = session.execute("SELECT * FROM changes(k.parts) WHERE cursor = 'latest'")
+                .all();
+        session.execute(
+                "BEGIN BATCH UPDATE k.parts SET a = 1 WHERE id = 1; UPDATE k.parts SET a = 2 WHERE id = 3; APPLY BATCH");
         var query = session.prepare("SELECT a FROM changes(k.parts) WHERE cursor = ?");
 
-        List<Row> changes = starts.stream().flatMap(start -> session.execute(query.bind(start.getString("cursor"))).all().stream())
-                .filter(row -> !row.getString("operation").equals("end")).toList();
+        List<Row> changes = starts.stream()
+                .flatMap(start -> session.execute(query.bind(start.getString("cursor"))).all().stream())
+                .filter(row -> !row.getString("operation").equals("end"))
+                .toList();
 
         assertThat(changes).extracting(row -> row.getInt("new_a")).containsExactlyInAnyOrder(1, 2);
-        assertThat(changes.getFirst().getLong("batch_id")).isNotZero().isEqualTo(changes.getLast().getLong("batch_id"));
+        assertThat(changes.getFirst().getLong("batch_id"))
+                .isNotZero()
+                .isEqualTo(changes.getLast().getLong("batch_id"));
         assertThat(changes.getFirst().getColumnDefinitions().contains("new_b")).isFalse();
     }
 
@@ -93,7 +103,8 @@ class ChangesIT {
             assertThat(readChanges(table)).hasSize(1);
             session.execute("ALTER TABLE k." + table + " WITH cdc_retention_seconds = 1");
         }
-        List<Row> starts = session.execute("SELECT * FROM changes(k.behind) WHERE cursor = 'latest'").all();
+        List<Row> starts = session.execute("SELECT * FROM changes(k.behind) WHERE cursor = 'latest'")
+                .all();
         session.execute("DELETE FROM k.behind WHERE id = 1");
 
         cluster.waitUntil("a cursor expires", () -> starts.stream().anyMatch(start -> hasExpired("behind", start)));
@@ -106,13 +117,16 @@ class ChangesIT {
     void aCursorDoesNotContinueAcrossATimeWithoutAStream() throws Exception {
         session.execute("CREATE TABLE k.paused (id int PRIMARY KEY) WITH cdc = true");
         assertThat(readChanges("paused")).isEmpty();
-        assertThat(session.execute("DESCRIBE TABLE k.paused").one().getString("create_statement")).contains("cdc = true").doesNotContain("cdc_stream_id");
+        assertThat(session.execute("DESCRIBE TABLE k.paused").one().getString("create_statement"))
+                .contains("cdc = true")
+                .doesNotContain("cdc_stream_id");
 
         session.execute("ALTER TABLE k.paused WITH cdc = false");
         runChanges("paused").assertFailure(1, "has no change stream");
         session.execute("ALTER TABLE k.paused WITH cdc = true");
         runChanges("paused").assertFailure(1, "The cursor has expired");
-        assertThatThrownBy(() -> session.execute("SELECT * FROM changes(k.paused) WHERE cursor = 'AAAA'")).hasMessageContaining("malformed");
+        assertThatThrownBy(() -> session.execute("SELECT * FROM changes(k.paused) WHERE cursor = 'AAAA'"))
+                .hasMessageContaining("malformed");
     }
 
     private static boolean hasExpired(String table, Row start) {
@@ -125,14 +139,22 @@ class ChangesIT {
     }
 
     private static CommandResult runChanges(String table) throws Exception {
-        return cluster.runCommand("changes", "--table", "k." + table, "--from-start", "--cursor-file", cluster.getDirectory().resolve(table + ".cursor"));
+        return cluster.runCommand(
+                "changes",
+                "--table",
+                "k." + table,
+                "--from-start",
+                "--cursor-file",
+                cluster.getDirectory().resolve(table + ".cursor"));
     }
 
     private static List<String> readChanges(String table) throws Exception {
         List<String> changes = new ArrayList<>();
         for (String line : runChanges(table).assertSuccess().output().lines().toList()) {
             JsonNode change = new ObjectMapper().readTree(line);
-            changes.add(Stream.of("operation", "key", "old", "new").map(field -> change.get(field).toString().replace("\"", "")).collect(Collectors.joining(" ")));
+            changes.add(Stream.of("operation", "key", "old", "new")
+                    .map(field -> change.get(field).toString().replace("\"", ""))
+                    .collect(Collectors.joining(" ")));
         }
         return changes;
     }

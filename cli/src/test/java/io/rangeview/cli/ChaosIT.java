@@ -1,12 +1,12 @@
 package io.rangeview.cli;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.Launcher;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,7 +27,8 @@ class ChaosIT {
 
     @Test
     void rebuildsTheTableFromItsChangeStreamAfterAWipedDisk() throws Exception {
-        CommandResult run = runChaos("--faults=empty-disk", "--during=traffic", "--change-stream").assertSuccess();
+        CommandResult run = runChaos("--faults=empty-disk", "--during=traffic", "--change-stream")
+                .assertSuccess();
 
         assertThat(run.output()).containsPattern("STREAM .*\\| +2 +\\| +0 ").contains("PASSED");
     }
@@ -42,7 +43,8 @@ class ChaosIT {
     }
 
     private CommandResult runChaos(String... options) throws IOException, InterruptedException {
-        Stream<String> commonArguments = Stream.of("chaos",
+        Stream<String> commonArguments = Stream.of(
+                "chaos",
                 "--seed=1",
                 "--nodes=3",
                 "--ranges=8",
@@ -52,7 +54,8 @@ class ChaosIT {
                 "--set=memory=512m",
                 "--set=request_timeout=8s",
                 "--directory=" + directory);
- return Launcher.runCommand(Stream.concat(commonArguments, Stream.of(options)).toArray());
+        return Launcher.runCommand(
+                Stream.concat(commonArguments, Stream.of(options)).toArray());
     }
 
     private CommandResult recheckHistory() throws IOException, InterruptedException {

@@ -49,7 +49,7 @@ final class RequestHandler {
         this.environment = environment;
         this.baseReader =
                 new BaseReader(environment.runtime().loop(), readThrottle, viewReader, environment.metadata());
-        this.changeReader = new ChangeReader(readThrottle);
+        this.changeReader = new ChangeReader(readThrottle, environment.counters());
         this.replicas = replicas;
         this.viewReader = viewReader;
         this.referenceHandler = new ReferenceHandler(readThrottle, replacedValues);

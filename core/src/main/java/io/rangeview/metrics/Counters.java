@@ -39,6 +39,12 @@ public final class Counters {
         RESTORED_BYTES,
         /** Base snapshots that this node has installed as files. */
         FILE_SNAPSHOTS,
+        /** Changes that replicas on this node have sent to consumers. */
+        CHANGE_STREAM_SERVED_CHANGES,
+        /** Bytes of image logs that this node has deleted for lack of space, before their retention time. */
+        CHANGE_STREAM_EVICTED_BYTES,
+        /** The current size of this node's image logs. Unlike the others, it also falls. */
+        CHANGE_STREAM_BYTES,
         /** Messages to other nodes. All that one turn of an event loop sends to a node share a socket write. */
         SENT_MESSAGES,
         OVERLOADED_REQUESTS,

@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.query.read.ChangesPlan;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
@@ -14,6 +13,7 @@ import io.rangeview.query.parse.TableName;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.SchemaLookup;
+import io.rangeview.query.read.ChangesPlan;
 import io.rangeview.query.read.SelectPlan;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.role.RolePlan;
@@ -83,12 +83,12 @@ final class Planner {
 
     private Plan planSelect(Statement.Select select, Schema schema) {
         if (select.readsChanges()) {
-   if (virtualKeyspaces.contains(select.table().keyspace())) {
-      throw QueryException.createInvalid("system table " + select.table() + " has no change stream");
-   }
-   return new ChangesPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
- }
- if (!virtualKeyspaces.contains(select.table().keyspace())) {
+            if (virtualKeyspaces.contains(select.table().keyspace())) {
+                throw QueryException.createInvalid("system table " + select.table() + " has no change stream");
+            }
+            return new ChangesPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
+        }
+        if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
         }
         VirtualTable virtualTable = virtualTables.get(select.table());

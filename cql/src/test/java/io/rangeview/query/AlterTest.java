@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.schema.ChangeStreams;
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
@@ -81,7 +81,7 @@ class AlterTest {
         assertThat(fixture.getTable("loans").options()).containsOnlyKeys("cdc", ChangeStreams.ID_OPTION, "comment");
         assertThat(fixture.getTable("loans").defaultTtlSeconds()).isEqualTo(5);
         assertThat(result.warnings()).isEmpty();
- Keyspace keyspace = getSchema().findKeyspace("library");
+        Keyspace keyspace = getSchema().findKeyspace("library");
         assertThat(keyspace.hasDurableWrites()).isFalse();
         assertThat(keyspace.replication()).containsEntry("replication_factor", "3");
         assertThat(keyspace.userTypes()).hasSize(4);

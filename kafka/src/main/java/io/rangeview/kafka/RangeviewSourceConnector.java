@@ -16,7 +16,8 @@ public final class RangeviewSourceConnector extends SourceConnector {
     private Map<String, String> properties = Map.of();
 
     static String readVersion() {
-        return Objects.requireNonNullElse(RangeviewSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
+        return Objects.requireNonNullElse(
+                RangeviewSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
     }
 
     @Override
@@ -48,7 +49,8 @@ public final class RangeviewSourceConnector extends SourceConnector {
     public List<Map<String, String>> taskConfigs(int maxTaskCount) {
         List<String> tableNames = new SourceConfiguration(properties).listTableNames();
         List<Map<String, String>> configurations = new ArrayList<>();
-        for (List<String> group : ConnectorUtils.groupPartitions(tableNames, Math.min(maxTaskCount, tableNames.size()))) {
+        for (List<String> group :
+                ConnectorUtils.groupPartitions(tableNames, Math.min(maxTaskCount, tableNames.size()))) {
             Map<String, String> taskProperties = new HashMap<>(properties);
             taskProperties.put(SourceConfiguration.TABLES, String.join(",", group));
             configurations.add(taskProperties);

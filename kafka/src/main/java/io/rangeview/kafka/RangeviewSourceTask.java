@@ -1,20 +1,21 @@
 package io.rangeview.kafka;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.auth.AuthenticationException;
+import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
-import static java.util.Objects.requireNonNull;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
-import com.datastax.oss.driver.api.core.auth.AuthenticationException;
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
-import java.security.cert.CertificateException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads its tables in turn. It outwaits any outage of the cluster, and fails if a cursor has expired or a request is invalid. */
 public final class RangeviewSourceTask extends SourceTask {
@@ -70,15 +71,20 @@ public final class RangeviewSourceTask extends SourceTask {
         }
         List<String> tableNames = settings.listTableNames();
         while (sources.size() < tableNames.size()) {
-            sources.add(new TableSource(session, tableNames.get(sources.size()), settings, context.offsetStorageReader()));
+            sources.add(
+                    new TableSource(session, tableNames.get(sources.size()), settings, context.offsetStorageReader()));
         }
     }
 
     private static boolean isPermanent(@Nullable Throwable failure) {
         if (failure instanceof AllNodesFailedException allNodes) {
-            return allNodes.getAllErrors().values().stream().flatMap(List::stream).anyMatch(RangeviewSourceTask::isPermanent);
+            return allNodes.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(RangeviewSourceTask::isPermanent);
         }
-        return failure instanceof QueryValidationException || failure instanceof AuthenticationException || failure instanceof CertificateException
+        return failure instanceof QueryValidationException
+                || failure instanceof AuthenticationException
+                || failure instanceof CertificateException
                 || (failure != null && isPermanent(failure.getCause()));
     }
 }

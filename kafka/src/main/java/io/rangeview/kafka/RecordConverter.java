@@ -1,22 +1,23 @@
 package io.rangeview.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeColumn;
 import io.rangeview.client.stream.ChangeLayout;
-import java.util.HashMap;
 import java.time.Instant;
+import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import static java.util.Objects.requireNonNull;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
-import io.rangeview.client.stream.Change;
-import java.util.Date;
 import org.apache.kafka.connect.data.Timestamp;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the keys and values of the records of one layout. A value has the fields that {@code rangeview changes} prints. */
 final class RecordConverter {
@@ -28,7 +29,9 @@ final class RecordConverter {
 
     RecordConverter(ChangeLayout layout) {
         this.layout = layout;
-        layout.getAllColumns().forEach(column -> convertersByName.put(column.getName(), ValueConverter.createConverter(column.getType())));
+        layout.getAllColumns()
+                .forEach(column ->
+                        convertersByName.put(column.getName(), ValueConverter.createConverter(column.getType())));
         keySchema = createRowSchema("io.rangeview.Key", layout.getKeyColumns());
         rowSchema = createRowSchema("io.rangeview.Row", layout.getAllColumns());
         valueSchema = SchemaBuilder.struct()
@@ -39,7 +42,9 @@ final class RecordConverter {
                 .field("key", keySchema)
                 .field("old", rowSchema)
                 .field("new", rowSchema)
-                .field("omitted", SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build())
+                .field(
+                        "omitted",
+                        SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build())
                 .build();
     }
 
@@ -55,8 +60,11 @@ final class RecordConverter {
         return valueSchema;
     }
 
-    @Nullable Struct convertKey(Change change) {
-        return change.getOperation() == Change.Operation.TRUNCATE ? null : convertRow(change, keySchema, layout.getKeyColumns(), ChangeColumn::getOldIndex);
+    @Nullable
+    Struct convertKey(Change change) {
+        return change.getOperation() == Change.Operation.TRUNCATE
+                ? null
+                : convertRow(change, keySchema, layout.getKeyColumns(), ChangeColumn::getOldIndex);
     }
 
     Struct convertValue(Change change) {
@@ -67,21 +75,33 @@ final class RecordConverter {
                 .put("time", time == null ? null : Date.from(time))
                 .put("batch_id", Objects.toString(change.getBatchId(), null))
                 .put("key", convertKey(change))
-                .put("old", change.hasOldRow() ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getOldIndex) : null)
-                .put("new", change.hasNewRow() ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getNewIndex) : null)
+                .put(
+                        "old",
+                        change.hasOldRow()
+                                ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getOldIndex)
+                                : null)
+                .put(
+                        "new",
+                        change.hasNewRow()
+                                ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getNewIndex)
+                                : null)
                 .put("omitted", omittedNames.isEmpty() ? null : List.copyOf(omittedNames));
     }
 
     private Schema createRowSchema(String name, List<ChangeColumn> columns) {
         SchemaBuilder builder = SchemaBuilder.struct().name(name).optional();
-        columns.forEach(column -> builder.field(column.getName(), getConverter(column).schema()));
+        columns.forEach(
+                column -> builder.field(column.getName(), getConverter(column).schema()));
         return builder.build();
     }
 
-    private Struct convertRow(Change change, Schema schema, List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes) {
+    private Struct convertRow(
+            Change change, Schema schema, List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes) {
         Struct struct = new Struct(schema);
         for (ChangeColumn column : columns) {
-            struct.put(column.getName(), getConverter(column).convertValue(change.getRow().getBytesUnsafe(indexes.applyAsInt(column))));
+            struct.put(
+                    column.getName(),
+                    getConverter(column).convertValue(change.getRow().getBytesUnsafe(indexes.applyAsInt(column))));
         }
         return struct;
     }

@@ -4,26 +4,25 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
+import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.connect.errors.ConnectException;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import javax.net.ssl.TrustManagerFactory;
 
 /** The settings of the connector and of each of its tasks. */
 final class SourceConfiguration extends AbstractConfig {
@@ -44,14 +43,52 @@ final class SourceConfiguration extends AbstractConfig {
 
     static ConfigDef createDefinition() {
         return new ConfigDef()
-                .define(CONTACT_POINTS, ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, createListValidator("([\\w.-]+|\\[[0-9a-fA-F:.]+])(:[0-9]{1,5})?", "HOST or HOST:PORT"), Importance.HIGH, "Nodes of one site, each as HOST or HOST:PORT.")
-                .define(TABLES, ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, createListValidator("\\w+\\.\\w+", "KEYSPACE.TABLE"), Importance.HIGH, "Tables with cdc = true, each as KEYSPACE.TABLE, case-sensitive and without quotes.")
-                .define(COLUMNS, ConfigDef.Type.LIST, "", Importance.LOW, "The columns to read of each table besides its key; by default all.")
-                .define(START, ConfigDef.Type.STRING, "earliest", ConfigDef.ValidString.in("earliest", "latest"), Importance.MEDIUM, "Where a table without a stored offset starts.")
-                .define(TOPIC_PREFIX, ConfigDef.Type.STRING, "rangeview.", Importance.MEDIUM, "A table's topic is this and KEYSPACE.TABLE.")
-                .define(USER_NAME, ConfigDef.Type.STRING, "", Importance.HIGH, "A role with SELECT permission on the tables.")
+                .define(
+                        CONTACT_POINTS,
+                        ConfigDef.Type.LIST,
+                        ConfigDef.NO_DEFAULT_VALUE,
+                        createListValidator("([\\w.-]+|\\[[0-9a-fA-F:.]+])(:[0-9]{1,5})?", "HOST or HOST:PORT"),
+                        Importance.HIGH,
+                        "Nodes of one site, each as HOST or HOST:PORT.")
+                .define(
+                        TABLES,
+                        ConfigDef.Type.LIST,
+                        ConfigDef.NO_DEFAULT_VALUE,
+                        createListValidator("\\w+\\.\\w+", "KEYSPACE.TABLE"),
+                        Importance.HIGH,
+                        "Tables with cdc = true, each as KEYSPACE.TABLE, case-sensitive and without quotes.")
+                .define(
+                        COLUMNS,
+                        ConfigDef.Type.LIST,
+                        "",
+                        Importance.LOW,
+                        "The columns to read of each table besides its key; by default all.")
+                .define(
+                        START,
+                        ConfigDef.Type.STRING,
+                        "earliest",
+                        ConfigDef.ValidString.in("earliest", "latest"),
+                        Importance.MEDIUM,
+                        "Where a table without a stored offset starts.")
+                .define(
+                        TOPIC_PREFIX,
+                        ConfigDef.Type.STRING,
+                        "rangeview.",
+                        Importance.MEDIUM,
+                        "A table's topic is this and KEYSPACE.TABLE.")
+                .define(
+                        USER_NAME,
+                        ConfigDef.Type.STRING,
+                        "",
+                        Importance.HIGH,
+                        "A role with SELECT permission on the tables.")
                 .define(PASSWORD, ConfigDef.Type.PASSWORD, "", Importance.HIGH, "The role's password.")
-                .define(TRUSTED_CERTIFICATE, ConfigDef.Type.STRING, "", Importance.HIGH, "The path of the cluster's CA certificate on each worker. It turns TLS on.");
+                .define(
+                        TRUSTED_CERTIFICATE,
+                        ConfigDef.Type.STRING,
+                        "",
+                        Importance.HIGH,
+                        "The path of the cluster's CA certificate on each worker. It turns TLS on.");
     }
 
     List<String> listTableNames() {
@@ -76,7 +113,11 @@ final class SourceConfiguration extends AbstractConfig {
                 .withClassLoader(pluginLoader)
                 .withApplicationName("rangeview-kafka")
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder(pluginLoader)
-                        .withStringList(DefaultDriverOption.CONTACT_POINTS, getList(CONTACT_POINTS).stream().map(host -> host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT).toList())
+                        .withStringList(
+                                DefaultDriverOption.CONTACT_POINTS,
+                                getList(CONTACT_POINTS).stream()
+                                        .map(host -> host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT)
+                                        .toList())
                         .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                         .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, REQUEST_TIMEOUT)
                         .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, Duration.ofSeconds(2))
@@ -86,13 +127,19 @@ final class SourceConfiguration extends AbstractConfig {
                         .build());
         String certificatePath = getString(TRUSTED_CERTIFICATE);
         if (!certificatePath.isEmpty()) {
-            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(createSslContext(Path.of(certificatePath)), /* cipherSuites= */ null, /* requireHostnameValidation= */ true, /* allowDnsReverseLookupSan= */ false));
+            builder = builder.withSslEngineFactory(new ProgrammaticSslEngineFactory(
+                    createSslContext(Path.of(certificatePath)),
+                    /* cipherSuites= */ null,
+                    /* requireHostnameValidation= */ true,
+                    /* allowDnsReverseLookupSan= */ false));
         }
         if (!getString(USER_NAME).isEmpty()) {
             if (certificatePath.isEmpty()) {
-                throw new ConfigException(USER_NAME + " requires " + TRUSTED_CERTIFICATE + ", so that the password is sent only over TLS");
+                throw new ConfigException(USER_NAME + " requires " + TRUSTED_CERTIFICATE
+                        + ", so that the password is sent only over TLS");
             }
-            builder = builder.withAuthCredentials(getString(USER_NAME), getPassword(PASSWORD).value());
+            builder = builder.withAuthCredentials(
+                    getString(USER_NAME), getPassword(PASSWORD).value());
         }
         return builder.build();
     }
@@ -101,10 +148,12 @@ final class SourceConfiguration extends AbstractConfig {
         try (InputStream input = Files.newInputStream(certificateFile)) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
-            for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
                 trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
             }
-            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            TrustManagerFactory trustManagers =
+                    TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trustManagers.init(trustStore);
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trustManagers.getTrustManagers(), null);
@@ -116,7 +165,9 @@ final class SourceConfiguration extends AbstractConfig {
 
     private static ConfigDef.Validator createListValidator(String elementPattern, String elementForm) {
         return (name, value) -> {
-            if (!(value instanceof List<?> elements) || elements.isEmpty() || !elements.stream().allMatch(element -> element.toString().matches(elementPattern))) {
+            if (!(value instanceof List<?> elements)
+                    || elements.isEmpty()
+                    || !elements.stream().allMatch(element -> element.toString().matches(elementPattern))) {
                 throw new ConfigException(name, value, "it must list one or more of " + elementForm);
             }
         };

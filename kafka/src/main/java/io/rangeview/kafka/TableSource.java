@@ -1,14 +1,14 @@
 package io.rangeview.kafka;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
-import java.time.temporal.ChronoUnit;
-import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.client.stream.StreamPosition;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import io.rangeview.client.stream.StreamPosition;
-import io.rangeview.client.stream.Change;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 
@@ -24,9 +24,17 @@ final class TableSource {
     private final ChangeConsumer consumer;
     private Map<String, String> offset;
 
-    TableSource(CqlSession session, String tableName, SourceConfiguration configuration, OffsetStorageReader storedOffsets) {
+    TableSource(
+            CqlSession session,
+            String tableName,
+            SourceConfiguration configuration,
+            OffsetStorageReader storedOffsets) {
         int dotIndex = tableName.indexOf('.');
-        ChangeStream stream = new ChangeStream(session, tableName.substring(0, dotIndex), tableName.substring(dotIndex + 1), configuration.getColumnNames());
+        ChangeStream stream = new ChangeStream(
+                session,
+                tableName.substring(0, dotIndex),
+                tableName.substring(dotIndex + 1),
+                configuration.getColumnNames());
         sourcePartition = Map.of("table", tableName);
         topic = configuration.getTopic(tableName);
         Map<String, Object> storedOffset = storedOffsets.offset(sourcePartition);
@@ -52,7 +60,14 @@ final class TableSource {
             if (index == changes.size() - 1) {
                 offset = Map.of(POSITION_KEY, consumer.getPosition().formatText());
             }
-            records.add(new SourceRecord(sourcePartition, offset, topic, converter.getKeySchema(), converter.convertKey(change), converter.getValueSchema(), converter.convertValue(change)));
+            records.add(new SourceRecord(
+                    sourcePartition,
+                    offset,
+                    topic,
+                    converter.getKeySchema(),
+                    converter.convertKey(change),
+                    converter.getValueSchema(),
+                    converter.convertValue(change)));
         }
     }
 }

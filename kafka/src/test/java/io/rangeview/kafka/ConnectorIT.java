@@ -1,29 +1,31 @@
 package io.rangeview.kafka;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the packaged plugin in a real worker, between a node that requires credentials and a real broker. */
 class ConnectorIT {
-    private static final String ADDRESS_PREFIX = "127.201." + ProcessHandle.current().pid() % 256;
+    private static final String ADDRESS_PREFIX =
+            "127.201." + ProcessHandle.current().pid() % 256;
     private static final String HOST = ADDRESS_PREFIX + ".1";
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -37,7 +39,17 @@ class ConnectorIT {
         try (var kafka = new KafkaProcesses(directory, HOST)) {
             kafka.startBroker();
             Process worker = kafka.startWorker();
-            runRangeview("cluster", "start", "--directory", getClusterDirectory(), "--nodes=1", "--ranges=8", "--memory=512m", "--address-prefix", ADDRESS_PREFIX, "--set=require_credentials=true");
+            runRangeview(
+                    "cluster",
+                    "start",
+                    "--directory",
+                    getClusterDirectory(),
+                    "--nodes=1",
+                    "--ranges=8",
+                    "--memory=512m",
+                    "--address-prefix",
+                    ADDRESS_PREFIX,
+                    "--set=require_credentials=true");
             executeCql("""
                     CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE TYPE k.address (city text, zip int);
@@ -74,7 +86,9 @@ class ConnectorIT {
     }
 
     private static String formatUpdates(String status) {
-        return IntStream.rangeClosed(1, 20).mapToObj(id -> "UPDATE k.t SET status = '" + status + "' WHERE id = " + id + ";").collect(Collectors.joining());
+        return IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> "UPDATE k.t SET status = '" + status + "' WHERE id = " + id + ";")
+                .collect(Collectors.joining());
     }
 
     private void createConnector(KafkaProcesses kafka) throws Exception {
@@ -85,14 +99,17 @@ class ConnectorIT {
                 "rangeview.tables", "k.t",
                 "rangeview.username", "reader",
                 "rangeview.password", "connector-password",
-                "rangeview.trusted.certificate", getClusterDirectory() + "/ca.crt"));
+                "rangeview.trusted.certificate", getClusterDirectory() + "/cluster/ca.crt"));
         HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/config"))
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(configuration))
                 .build();
         String lastFailure = "";
-        try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < TIMEOUT.toNanos(); Thread.sleep(200)) {
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            for (long startNanos = System.nanoTime();
+                    System.nanoTime() - startNanos < TIMEOUT.toNanos();
+                    Thread.sleep(200)) {
                 try {
                     HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
                     if (response.statusCode() / 100 == 2) {
@@ -108,13 +125,20 @@ class ConnectorIT {
     }
 
     private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka) {
-        Map<String, Object> properties = Map.of("bootstrap.servers", kafka.getBrokerAddress(), "isolation.level", "read_committed", "auto.offset.reset", "earliest");
+        Map<String, Object> properties = Map.of(
+                "bootstrap.servers",
+                kafka.getBrokerAddress(),
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest");
         var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
         consumer.assign(List.of(new TopicPartition("rangeview.k.t", 0)));
         return consumer;
     }
 
-    private static List<ConsumerRecord<String, String>> readRecords(KafkaConsumer<String, String> consumer, int expectedCount) {
+    private static List<ConsumerRecord<String, String>> readRecords(
+            KafkaConsumer<String, String> consumer, int expectedCount) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
         long startNanos = System.nanoTime();
         while (records.size() < expectedCount && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
@@ -144,7 +168,11 @@ class ConnectorIT {
         List<String> command = new ArrayList<>(List.of(System.getProperty("rangeview.launcher")));
         command.addAll(List.of(arguments));
         Path outputFile = directory.resolve("command.log");
-        int exitCode = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile()).start().waitFor();
+        int exitCode = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start()
+                .waitFor();
         assertThat(exitCode).as(Files.readString(outputFile)).isZero();
     }
 }

@@ -1,21 +1,23 @@
 package io.rangeview.kafka;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
 /** One broker and one distributed worker with exactly-once support, as processes on a loopback address. */
 final class KafkaProcesses implements AutoCloseable {
     /** The worker must find these in the plugin's directory. */
-    private static final Pattern PLUGIN_LIBRARY = Pattern.compile(".*/(rangeview-|java-driver|native-protocol|netty-)[^/]*|.*/target/classes");
+    private static final Pattern PLUGIN_LIBRARY =
+            Pattern.compile(".*/(rangeview-|java-driver|native-protocol|netty-)[^/]*|.*/target/classes");
 
     private final Path directory;
     private final String host;
@@ -49,8 +51,17 @@ final class KafkaProcesses implements AutoCloseable {
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
-                """.formatted(getBrokerAddress(), host, directory.resolve("broker")));
-        assertThat(startJava("kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid().toString(), "-c", file.toString()).waitFor()).isZero();
+                """.formatted(
+                        getBrokerAddress(), host, directory.resolve("broker")));
+        assertThat(startJava(
+                                "kafka.tools.StorageTool",
+                                "format",
+                                "-t",
+                                Uuid.randomUuid().toString(),
+                                "-c",
+                                file.toString())
+                        .waitFor())
+                .isZero();
         startJava("kafka.Kafka", file.toString());
     }
 
@@ -77,7 +88,8 @@ final class KafkaProcesses implements AutoCloseable {
                 status.storage.topic=connect-status
                 status.storage.replication.factor=1
                 status.storage.partitions=1
-                """.formatted(getBrokerAddress(), getWorkerUri(), System.getProperty("rangeview.plugins")));
+                """.formatted(
+                        getBrokerAddress(), getWorkerUri(), System.getProperty("rangeview.plugins")));
         return startJava("org.apache.kafka.connect.cli.ConnectDistributed", file.toString());
     }
 
@@ -87,12 +99,22 @@ final class KafkaProcesses implements AutoCloseable {
     }
 
     private Process startJava(String mainClass, String... arguments) throws IOException {
-        String classPath = Pattern.compile(File.pathSeparator).splitAsStream(System.getProperty("java.class.path"))
+        String classPath = Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getProperty("java.class.path"))
                 .filter(PLUGIN_LIBRARY.asMatchPredicate().negate())
                 .collect(Collectors.joining(File.pathSeparator));
-        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", classPath, mainClass));
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPath,
+                mainClass));
         command.addAll(List.of(arguments));
-        processes.add(new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Path.of("target", mainClass + ".log").toFile()).start());
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Path.of("target", mainClass + ".log").toFile())
+                .start());
         return processes.getLast();
     }
 }

@@ -1,19 +1,19 @@
 package io.rangeview.cli.changes;
 
-import java.nio.ByteBuffer;
-import io.rangeview.client.stream.ChangeColumn;
-import java.io.IOException;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.client.stream.Change;
+import io.rangeview.client.stream.ChangeColumn;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import io.rangeview.cli.value.ValueFormatter;
-import com.datastax.oss.driver.api.core.data.ByteUtils;
-import io.rangeview.client.stream.Change;
+import org.jspecify.annotations.Nullable;
 
 /** Writes changes as JSON Lines, with values as in an export. */
 final class ChangeWriter {
@@ -54,7 +54,9 @@ final class ChangeWriter {
         generator.writeRaw('\n');
     }
 
-    private void writeRow(String fieldName, Change change, @Nullable List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes) throws IOException {
+    private void writeRow(
+            String fieldName, Change change, @Nullable List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes)
+            throws IOException {
         if (columns == null) {
             generator.writeNullField(fieldName);
             return;

@@ -1,26 +1,26 @@
 package io.rangeview.cli.changes;
 
-import java.util.ArrayList;
-import io.rangeview.cli.command.BaseCommand;
-import java.io.BufferedOutputStream;
-import io.rangeview.client.stream.ChangeConsumer;
-import io.rangeview.client.stream.ChangeStream;
-import java.util.concurrent.CountDownLatch;
-import io.rangeview.cli.command.CqlConnectionArguments;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
-import java.time.Duration;
+import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.CqlConnectionArguments;
+import io.rangeview.cli.command.QualifiedName;
+import io.rangeview.client.stream.Change;
+import io.rangeview.client.stream.ChangeConsumer;
+import io.rangeview.client.stream.ChangeStream;
+import io.rangeview.client.stream.StreamPosition;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.nio.file.Path;
-import io.rangeview.cli.command.QualifiedName;
-import io.rangeview.client.stream.StreamPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import io.rangeview.client.stream.Change;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -37,20 +37,38 @@ public final class ChangesCommand extends BaseCommand {
     @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
     QualifiedName tableName;
 
-    @Option(names = "--from-start", description = "Start at the oldest retained change instead of now, unless the cursor file has a position.")
+    @Option(
+            names = "--from-start",
+            description = "Start at the oldest retained change instead of now, unless the cursor file has a position.")
     boolean readsFromStart;
 
-    @Option(names = "--cursor-file", paramLabel = "FILE", description = "Continue from the position in this file, and keep it current.")
-    @Nullable Path cursorPath;
+    @Option(
+            names = "--cursor-file",
+            paramLabel = "FILE",
+            description = "Continue from the position in this file, and keep it current.")
+    @Nullable
+    Path cursorPath;
 
-    @Option(names = "--follow", description = "Keep printing new changes. Otherwise exit after the writes that were acknowledged before the start.")
+    @Option(
+            names = "--follow",
+            description =
+                    "Keep printing new changes. Otherwise exit after the writes that were acknowledged before the start.")
     boolean isFollowing;
 
-    @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "Print only these columns besides the key.")
+    @Option(
+            names = "--columns",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Print only these columns besides the key.")
     List<String> columnNames = new ArrayList<>();
 
-    @Option(names = "--retry-timeout", paramLabel = "SECONDS", description = "Stop when the reads of one range have failed for this long (default: 120, and no limit with --follow).")
-    @Nullable Integer retryTimeoutSeconds;
+    @Option(
+            names = "--retry-timeout",
+            paramLabel = "SECONDS",
+            description =
+                    "Stop when the reads of one range have failed for this long (default: 120, and no limit with --follow).")
+    @Nullable
+    Integer retryTimeoutSeconds;
 
     @Mixin
     CqlConnectionArguments connection;
@@ -65,7 +83,11 @@ public final class ChangesCommand extends BaseCommand {
         CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
         StreamPosition position = cursorFile == null ? null : cursorFile.loadPosition();
         try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
-            ChangeStream stream = new ChangeStream(session, tableName.keyspace(), tableName.name(), columnNames.stream().map(String::strip).toList());
+            ChangeStream stream = new ChangeStream(
+                    session,
+                    tableName.keyspace(),
+                    tableName.name(),
+                    columnNames.stream().map(String::strip).toList());
             if (position == null) {
                 position = readStartPosition(stream, cursorFile);
             }
@@ -89,9 +111,11 @@ public final class ChangesCommand extends BaseCommand {
     }
 
     /** A position is saved only after its changes are printed, so a crash or a closed pipe repeats changes and loses none. */
-    private void printChanges(ChangeConsumer consumer, @Nullable CursorFile cursorFile) throws IOException, InterruptedException {
+    private void printChanges(ChangeConsumer consumer, @Nullable CursorFile cursorFile)
+            throws IOException, InterruptedException {
         // System.out would hide a closed pipe or a full disk.
-        ChangeWriter writer = new ChangeWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES));
+        ChangeWriter writer = new ChangeWriter(
+                new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES));
         boolean hasUnsavedChanges = false;
         DriverException readFailure = null;
         try {

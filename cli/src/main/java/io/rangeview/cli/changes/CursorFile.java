@@ -1,14 +1,16 @@
 package io.rangeview.cli.changes;
 
-import io.rangeview.cli.command.CommandException;
-import io.rangeview.storage.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.rangeview.client.stream.StreamPosition;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangeview.cli.command.CommandException;
+import io.rangeview.client.stream.StreamPosition;
+import io.rangeview.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** The file that holds the position of {@code rangeview changes}. It is replaced atomically. */
 final class CursorFile {
     private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -21,7 +23,8 @@ final class CursorFile {
     }
 
     /** Returns null if the file is absent, or empty as after {@code mktemp}. */
-    @Nullable StreamPosition loadPosition() throws IOException {
+    @Nullable
+    StreamPosition loadPosition() throws IOException {
         String text = Files.exists(path) ? new String(Files.readAllBytes(path), UTF_8) : "";
         try {
             return text.isEmpty() ? null : StreamPosition.parseText(text);

@@ -85,9 +85,9 @@ public final class ChaosCommand extends BaseCommand {
     int writesPerSecond = 500;
 
     @Option(names = "--change-stream", description = "Set cdc = true, and rebuild the table from its change stream.")
- boolean checksChangeStream;
+    boolean checksChangeStream;
 
-@Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node configuration key. Repeatable.")
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node configuration key. Repeatable.")
     Map<String, String> nodeSettings = new TreeMap<>();
 
     @Option(
@@ -152,7 +152,8 @@ public final class ChaosCommand extends BaseCommand {
                 largeCells,
                 rowCount,
                 writesPerSecond,
-                checksChangeStream, new TreeMap<>(nodeSettings));
+                checksChangeStream,
+                new TreeMap<>(nodeSettings));
         checkOptionRange("--rounds", options.roundCount(), 1, 100_000);
         parseOptions(options::createClusterSettings);
         return options;

@@ -28,7 +28,8 @@ public record ChaosOptions(
         Profile profile,
         LargeCellMode largeCells,
         int rowCount,
-        int writesPerSecond, boolean checksChangeStream,
+        int writesPerSecond,
+        boolean checksChangeStream,
         SortedMap<String, String> nodeSettings) {
     /** Returns the faults of a run that names none. A lost node needs a spare node for its share. */
     public static List<Fault> listDefaultFaults(int nodeCount, ReplicaLayout layout) {
@@ -69,9 +70,9 @@ public record ChaosOptions(
             command.append(" --during ").append(formatConstants(activities));
         }
         if (checksChangeStream) {
- command.append(" --change-stream");
-}
-nodeSettings.forEach((key, value) -> command.append(" --set " + key + "=" + value));
+            command.append(" --change-stream");
+        }
+        nodeSettings.forEach((key, value) -> command.append(" --set " + key + "=" + value));
         return command.toString();
     }
 

@@ -1,6 +1,5 @@
 package io.rangeview.cli.chaos;
 
-import org.jspecify.annotations.Nullable;
 import io.rangeview.bench.history.KeyDistribution;
 import io.rangeview.bench.history.LargeCellMode;
 import io.rangeview.bench.history.ShipmentView;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run, from the cluster's creation to the verdict. Its directory is that of a local cluster, plus {@code
@@ -78,7 +78,12 @@ public final class ChaosRun {
                 true,
                 options.largeCells(),
                 KeyDistribution.RECENT);
-        try (Workload workload = NiloWorkload.connect(connection, workloadOptions); StreamCheck streamCheck = options.checksChangeStream() ? new StreamCheck(cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList()) : null) {
+        try (Workload workload = NiloWorkload.connect(connection, workloadOptions);
+                StreamCheck streamCheck = options.checksChangeStream()
+                        ? new StreamCheck(cluster.getNodes().stream()
+                                .map(LocalNode::getCqlAddress)
+                                .toList())
+                        : null) {
             workload.recordHistory(historyFile);
             // Completes the file after Ctrl-C, so that the rounds so far can be rechecked.
             Runtime.getRuntime().addShutdownHook(new Thread(workload::close, "chaos-history"));
@@ -87,10 +92,10 @@ public final class ChaosRun {
             try {
                 loadRows(workload, streamCheck);
                 runRounds(cluster, workload, timeline);
- if (streamCheck != null) {
- streamCheck.checkTable(timeline);
-}
- timeline.recordFinish();
+                if (streamCheck != null) {
+                    streamCheck.checkTable(timeline);
+                }
+                timeline.recordFinish();
                 return workload.getViolations().totalCount() == 0
                         ? Optional.empty()
                         : Optional.of(
@@ -107,10 +112,11 @@ public final class ChaosRun {
         }
     }
 
-    private static void loadRows(Workload workload, @Nullable StreamCheck streamCheck) { workload.createTable();
- if (streamCheck != null) {
- streamCheck.startStream();
-}
+    private static void loadRows(Workload workload, @Nullable StreamCheck streamCheck) {
+        workload.createTable();
+        if (streamCheck != null) {
+            streamCheck.startStream();
+        }
         for (ShipmentView view : ShipmentView.values()) {
             workload.createView(view);
             workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);

@@ -9,7 +9,7 @@ enum Promise {
     P5("an incomplete range never answers", "view reads during builds and restores"),
     P6("a dead node's share returns; views stay available", "restores, view reads meanwhile"),
     STREAM("the change stream rebuilds the table", "with --change-stream: all changes, all rows"),
-RECOVERY("the cluster heals without an operator", "recoveries, damaged disks");
+    RECOVERY("the cluster heals without an operator", "recoveries, damaged disks");
 
     private final String statement;
     private final String checkedItems;

@@ -1,26 +1,27 @@
 package io.rangeview.cli.chaos;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import io.rangeview.cli.client.CqlSessions;
+import io.rangeview.cli.console.FailureMessages;
+import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeColumn;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
-import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.cli.client.CqlSessions;
-import com.datastax.oss.driver.api.core.DriverException;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import io.rangeview.cli.console.FailureMessages;
-import java.util.HashMap;
+import io.rangeview.client.stream.StreamPosition;
 import io.rangeview.table.row.Hashes;
 import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.rangeview.client.stream.StreamPosition;
-import com.datastax.oss.driver.api.core.cql.Row;
-import io.rangeview.client.stream.Change;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the workload's table from its change stream during a run, as one hash for each row. The old row of each change must be the new
@@ -56,19 +57,26 @@ final class StreamCheck implements AutoCloseable {
     void checkTable(Timeline timeline) throws InterruptedException {
         isStopped = true;
         try {
-            ChangeConsumer consumer = stream.createConsumer(StreamPosition.parseText(follower.get().formatText()), ChaosCluster.STEP_TIMEOUT);
+            ChangeConsumer consumer = stream.createConsumer(
+                    StreamPosition.parseText(follower.get().formatText()), ChaosCluster.STEP_TIMEOUT);
             while (!consumer.hasCaughtUp()) {
                 consumer.pollChanges(POLL_TIMEOUT).forEach(this::applyChange);
             }
         } catch (ExecutionException | DriverException failure) {
             throw timeline.recordFailure(Promise.STREAM, FailureMessages.describeFailure(failure));
         }
-        timeline.checkPromise(Promise.STREAM, firstViolation == null, Objects.requireNonNullElse(firstViolation, changeCount + " changes continue their rows"));
+        timeline.checkPromise(
+                Promise.STREAM,
+                firstViolation == null,
+                Objects.requireNonNullElse(firstViolation, changeCount + " changes continue their rows"));
         Map<Long, Long> storedHashesById = new HashMap<>();
         for (Row row : session.execute("SELECT * FROM " + QUALIFIED_NAME)) {
             storedHashesById.put(row.getLong(0), hashValues(row, IntStream.range(0, row.size())));
         }
-        timeline.checkPromise(Promise.STREAM, storedHashesById.equals(rowHashesById), "the stream yields " + rowHashesById.size() + " rows, and the table has " + storedHashesById.size());
+        timeline.checkPromise(
+                Promise.STREAM,
+                storedHashesById.equals(rowHashesById),
+                "the stream yields " + rowHashesById.size() + " rows, and the table has " + storedHashesById.size());
     }
 
     @Override
@@ -88,13 +96,17 @@ final class StreamCheck implements AutoCloseable {
     private void applyChange(Change change) {
         Row row = change.getRow();
         long id = row.getLong(change.getRowColumns().getFirst().getOldIndex());
-        Long oldHash = change.hasOldRow() ? hashValues(row, change.getRowColumns().stream().mapToInt(ChangeColumn::getOldIndex)) : null;
+        Long oldHash = change.hasOldRow()
+                ? hashValues(row, change.getRowColumns().stream().mapToInt(ChangeColumn::getOldIndex))
+                : null;
         Long previousHash = change.hasNewRow()
-                ? rowHashesById.put(id, hashValues(row, change.getRowColumns().stream().mapToInt(ChangeColumn::getNewIndex)))
+                ? rowHashesById.put(
+                        id, hashValues(row, change.getRowColumns().stream().mapToInt(ChangeColumn::getNewIndex)))
                 : rowHashesById.remove(id);
         changeCount++;
         if (firstViolation == null && !Objects.equals(oldHash, previousHash)) {
-            firstViolation = "the old row in the " + change.getOperation().getText() + " of shipment " + id + " at " + change.getTime() + " differs from the new row of its previous change";
+            firstViolation = "the old row in the " + change.getOperation().getText() + " of shipment " + id + " at "
+                    + change.getTime() + " differs from the new row of its previous change";
         }
     }
 

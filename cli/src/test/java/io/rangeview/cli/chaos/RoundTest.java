@@ -43,6 +43,8 @@ class RoundTest {
                 Profile.PROJECTED,
                 LargeCellMode.COPY,
                 1_000,
-                100, false, new TreeMap<>()));
+                100,
+                false,
+                new TreeMap<>()));
     }
 }

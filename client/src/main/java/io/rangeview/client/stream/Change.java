@@ -1,12 +1,13 @@
 package io.rangeview.client.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.Row;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
-import com.datastax.oss.driver.api.core.cql.Row;
+import org.jspecify.annotations.Nullable;
 
 /** One change of a row or of a partition's static cells, or one truncation of the whole table. */
 public final class Change {
@@ -49,7 +50,8 @@ public final class Change {
     }
 
     /** Returns the cluster time of the change. It is null only for a truncation whose records are no longer retained. */
- public @Nullable Instant getTime() { return row.getInstant(ResultColumns.TIME);
+    public @Nullable Instant getTime() {
+        return row.getInstant(ResultColumns.TIME);
     }
 
     /** Returns the number that all changes of one logged batch of several partitions share, or null. */
@@ -68,7 +70,8 @@ public final class Change {
     /** Returns the key columns, and the static columns if the clustering columns are null, or else the regular ones. */
     public List<ChangeColumn> getRowColumns() {
         List<ChangeColumn> keyColumns = layout.getKeyColumns();
-        return layout.getRowColumns(row.isNull(keyColumns.get(keyColumns.size() - 1).getOldIndex()));
+        return layout.getRowColumns(
+                row.isNull(keyColumns.get(keyColumns.size() - 1).getOldIndex()));
     }
 
     /** Returns the columns that are null although they had a large value, which a later truncation has removed. */

@@ -1,6 +1,7 @@
 package io.rangeview.client.stream;
 
 import com.datastax.oss.driver.api.core.type.DataType;
+
 /** A column of the table, and the indexes of its values in {@link Change#getRow}. They are equal for a key column. */
 public final class ChangeColumn {
     private final String name;

@@ -1,25 +1,26 @@
 package io.rangeview.client.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
-import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
-import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all ranges of a change stream in turn, and returns each change once, in the order of its row. Not thread-safe. It starts reads only
@@ -37,8 +38,9 @@ public final class ChangeConsumer {
     private final Function<String, CompletionStage<AsyncResultSet>> pageReader;
     private final long retryTimeoutNanos;
     private final List<RangeReader> ranges = new ArrayList<>();
-    private final Queue<RangeReader> scheduledRanges = new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
-    
+    private final Queue<RangeReader> scheduledRanges =
+            new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
+
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private long generation;
     private int pendingReadCount;
@@ -50,7 +52,7 @@ public final class ChangeConsumer {
         private boolean hasReachedEnd;
 
         /** The next row if it has a later generation. The range then waits for the others. */
- private @Nullable Row blockedRow;
+        private @Nullable Row blockedRow;
 
         RangeReader(String cursor) {
             this.cursor = cursor;
@@ -67,7 +69,10 @@ public final class ChangeConsumer {
         }
     }
 
-    ChangeConsumer(Function<String, CompletionStage<AsyncResultSet>> pageReader, StreamPosition position, Duration retryTimeout) {
+    ChangeConsumer(
+            Function<String, CompletionStage<AsyncResultSet>> pageReader,
+            StreamPosition position,
+            Duration retryTimeout) {
         this.pageReader = pageReader;
         this.retryTimeoutNanos = TimeUnit.NANOSECONDS.convert(retryTimeout);
         this.generation = position.getGeneration();
@@ -96,7 +101,8 @@ public final class ChangeConsumer {
 
     /** Returns the position after the changes that {@link #pollChanges} has returned. Store it together with their effects. */
     public StreamPosition getPosition() {
-        return new StreamPosition(generation, ranges.stream().map(range -> range.cursor).collect(Collectors.toList()));
+        return new StreamPosition(
+                generation, ranges.stream().map(range -> range.cursor).collect(Collectors.toList()));
     }
 
     /** Returns whether {@link #pollChanges} has returned every write that was acknowledged before this consumer was created. */
@@ -112,7 +118,8 @@ public final class ChangeConsumer {
             if (range.nextReadNanos - nowNanos > 0) {
                 return range.nextReadNanos - nowNanos;
             }
-            CompletableFuture<AsyncResultSet> page = pageReader.apply(range.cursor).toCompletableFuture();
+            CompletableFuture<AsyncResultSet> page =
+                    pageReader.apply(range.cursor).toCompletableFuture();
             scheduledRanges.remove();
             range.nextReadNanos = nowNanos + POLL_INTERVAL_NANOS;
             pendingReadCount++;
@@ -131,7 +138,9 @@ public final class ChangeConsumer {
             throwUnlessRetriable(range, failure);
             return;
         }
-        if (range.blockedRow == null) { scheduledRanges.add(range); } else if (pendingReadCount == 0 && scheduledRanges.isEmpty()) {
+        if (range.blockedRow == null) {
+            scheduledRanges.add(range);
+        } else if (pendingReadCount == 0 && scheduledRanges.isEmpty()) {
             changes.add(passTruncation());
         }
     }
@@ -140,10 +149,10 @@ public final class ChangeConsumer {
         ChangeLayout layout = null;
         for (Row row : page.currentPage()) {
             if (getGeneration(row) > generation) {
- range.blockedRow = row;
- return;
-}
-String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
+                range.blockedRow = row;
+                return;
+            }
+            String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
             if (operationText.equals("end")) {
                 range.cursor = getCursor(row);
                 range.hasReachedEnd = true;
@@ -152,8 +161,9 @@ String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
             layout = layout == null ? new ChangeLayout(page.getColumnDefinitions()) : layout;
             Change change = new Change(Change.Operation.valueOf(operationText.toUpperCase(Locale.ROOT)), row, layout);
             range.cursor = getCursor(row);
-            // A replica that has trimmed less can start the earliest cursor before a truncation that the position has passed.
- if (change.getOperation() != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
+            // A replica that has trimmed less can start the earliest cursor before a truncation that the position has
+            // passed.
+            if (change.getOperation() != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
                 changes.add(change);
             }
         }
@@ -167,7 +177,8 @@ String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
     private Change passTruncation() {
         Row row = ranges.stream()
                 .map(range -> requireNonNull(range.blockedRow))
-                .min(Comparator.comparingLong(ChangeConsumer::getGeneration).thenComparing(blockedRow -> !"truncate".equals(blockedRow.getString(ResultColumns.OPERATION))))
+                .min(Comparator.comparingLong(ChangeConsumer::getGeneration)
+                        .thenComparing(blockedRow -> !"truncate".equals(blockedRow.getString(ResultColumns.OPERATION))))
                 .orElseThrow();
         generation = getGeneration(row);
         ranges.forEach(range -> range.blockedRow = null);

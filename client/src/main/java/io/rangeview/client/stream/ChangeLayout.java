@@ -1,8 +1,8 @@
 package io.rangeview.client.stream;
 
+import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import java.util.ArrayList;
 import java.util.List;
-import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 
 /** The table's columns in one page of changes. All changes of a page have the same instance. */
 public final class ChangeLayout {
@@ -38,7 +38,11 @@ public final class ChangeLayout {
             for (String prefix : prefixes) {
                 if (name.startsWith(prefix)) {
                     int newIndex = prefix.endsWith("old_") ? index + 1 : index;
-                    columns.add(new ChangeColumn(name.substring(prefix.length()), definitions.get(index).getType(), index, newIndex));
+                    columns.add(new ChangeColumn(
+                            name.substring(prefix.length()),
+                            definitions.get(index).getType(),
+                            index,
+                            newIndex));
                 }
             }
         }

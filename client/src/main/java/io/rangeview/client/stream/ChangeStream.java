@@ -1,15 +1,15 @@
 package io.rangeview.client.stream;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
-import java.time.Duration;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
 import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** The change stream of one table. Thread-safe. */
 public final class ChangeStream {
@@ -22,9 +22,12 @@ public final class ChangeStream {
      * @param columnNames the columns to read besides the key; empty for all, also those that are added later
      */
     public ChangeStream(CqlSession session, String keyspace, String table, List<String> columnNames) {
-        String selection = columnNames.isEmpty() ? "*" : columnNames.stream().map(ChangeStream::quoteName).collect(Collectors.joining(", "));
+        String selection = columnNames.isEmpty()
+                ? "*"
+                : columnNames.stream().map(ChangeStream::quoteName).collect(Collectors.joining(", "));
         this.session = session;
-        this.query = "SELECT " + selection + " FROM changes(" + quoteName(keyspace) + "." + quoteName(table) + ") WHERE cursor = ?";
+        this.query = "SELECT " + selection + " FROM changes(" + quoteName(keyspace) + "." + quoteName(table)
+                + ") WHERE cursor = ?";
     }
 
     /** Returns the position before the oldest retained changes. */

@@ -1,9 +1,9 @@
 package io.rangeview.client.stream;
 
-import java.util.stream.Collectors;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A point in the change stream of a whole table: one cursor for each range. Immutable. */
 public final class StreamPosition {
@@ -21,9 +21,12 @@ public final class StreamPosition {
 
     /** @throws IllegalArgumentException unless {@code text} is a whole result of {@link #formatText} */
     public static StreamPosition parseText(String text) {
-        List<String> fields = FIELD.matcher(text).results().map(MatchResult::group).collect(Collectors.toList());
+        List<String> fields =
+                FIELD.matcher(text).results().map(MatchResult::group).collect(Collectors.toList());
         int cursorCount = fields.size() - HEADER_FIELD_COUNT;
-        if (cursorCount <= 0 || !fields.get(0).equals(FORMAT_TAG) || !fields.get(1).matches("[0-9]{1,18}")) {
+        if (cursorCount <= 0
+                || !fields.get(0).equals(FORMAT_TAG)
+                || !fields.get(1).matches("[0-9]{1,18}")) {
             throw new IllegalArgumentException("it is not a position in a change stream");
         }
         if (!fields.get(2).equals(String.valueOf(cursorCount))) {

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator.read;
 
+import io.rangeview.metrics.Counters;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Answers the reads of change streams on one shard's base replicas. A result ends at an index at which the delta chain has matched
  * another replica's. The chain covers the old and the new row of every change, so no image of a drifted replica is served.
  */
-public record ChangeReader(ReadThrottle readThrottle) {
+public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
     public void readChanges(BaseReplica replica, ChangeRequest request, long deadlineNanos, Consumer<Reply> callback) {
         if (replica.getDamagedTables().containsTable(request.tableId())) {
             callback.accept(Reply.createUnavailable(replica.describeDamage()));
@@ -81,9 +82,11 @@ public record ChangeReader(ReadThrottle readThrottle) {
         ReadThrottle.Read read = readThrottle.createScanRead(deadlineNanos, callback);
         Supplier<Optional<ReadResult>> task = () -> {
             try (StoreSnapshot snapshot = replica.getStore().openSnapshot()) {
-                return new ChangePageReader(snapshot, replica.getKeyspace(), replica.getEpoch(), table, request)
-                        .readPage(lastIndex, read::reserveResultBytes)
-                        .map(read::countResult);
+                var reader = new ChangePageReader(snapshot, replica.getKeyspace(), replica.getEpoch(), table, request);
+                Optional<ReadResult> page = reader.readPage(lastIndex, read::reserveResultBytes);
+                counters.add(
+                        Counters.Counter.CHANGE_STREAM_SERVED_CHANGES, page.isPresent() ? reader.getChangeCount() : 0);
+                return page.map(read::countResult);
             }
         };
         read.submit(() -> CheckedRead.run(task), outcome -> {

@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.metrics.Counters;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.storage.space.DiskPriority;
@@ -20,19 +21,21 @@ public final class ImageLogTrimmer {
 
     private final ShardRuntime runtime;
     private final DiskReservations disk;
+    private final Counters counters;
     private List<LogSize> sizes = List.of();
     private int runningTaskCount;
 
     /** The size of a log in the last round: within its retention time, and within the byte limit too. */
     private record LogSize(long unexpiredBytes, long retainedBytes) {}
 
-    ImageLogTrimmer(ShardRuntime runtime, DiskReservations disk) {
+    ImageLogTrimmer(ShardRuntime runtime, DiskReservations disk, Counters counters) {
         this.runtime = runtime;
         this.disk = disk;
+        this.counters = counters;
     }
 
     /** Returns the size of the logs after the last round. */
-    public long getRetainedBytes() {
+    private long getRetainedBytes() {
         return sizes.stream().mapToLong(LogSize::retainedBytes).sum();
     }
 
@@ -95,7 +98,12 @@ public final class ImageLogTrimmer {
 
     private void publishSizesIfComplete(List<LogSize> newSizes) {
         if (runningTaskCount == 0) {
+            long previousBytes = getRetainedBytes();
             sizes = newSizes;
+            counters.add(Counters.Counter.CHANGE_STREAM_BYTES, getRetainedBytes() - previousBytes);
+            sizes.forEach(size -> counters.add(
+                    Counters.Counter.CHANGE_STREAM_EVICTED_BYTES,
+                    Math.max(0, size.unexpiredBytes() - size.retainedBytes())));
         }
     }
 

@@ -90,7 +90,7 @@ public final class ReplicaHost {
         this.raftHost = raftHost;
         this.witnesses = new WitnessHost(environment.runtime().nodeId(), raftHost);
         this.observer = observer;
-        this.imageLogTrimmer = new ImageLogTrimmer(environment.runtime(), environment.disk());
+        this.imageLogTrimmer = new ImageLogTrimmer(environment.runtime(), environment.disk(), environment.counters());
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
         this.applyScheduler = new ApplyScheduler(
@@ -206,10 +206,6 @@ public final class ReplicaHost {
     /** See {@link ImageLogTrimmer}. */
     public void trimImageLogs(long maxBytes) {
         imageLogTrimmer.trimLogs(listReplicas(), maxBytes);
-    }
-
-    public long getImageLogBytes() {
-        return imageLogTrimmer.getRetainedBytes();
     }
 
     BaseReplica createReplica(RangeMember member, RangeState state) {

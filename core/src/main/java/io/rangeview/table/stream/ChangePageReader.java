@@ -93,14 +93,20 @@ public final class ChangePageReader {
         if (isFull()) {
             return Optional.of(new ReadResult(changes.size(), rows.finishArray(), null, List.of()));
         }
-        return Optional.of(finishResult(new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()), changes.size(), rows));
+        return Optional.of(finishResult(
+                new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()),
+                changes.size(),
+                rows));
     }
 
     /** The earliest cursor gets no position, which the next trimming would expire before a consumer of many ranges has used it. */
     private ReadResult createStartResult(ImagePosition position) {
-        ChangeCursor cursor = request.cursor().index() == ChangeCursor.EARLIEST_INDEX ? request.cursor() : createCursor(position);
+        ChangeCursor cursor =
+                request.cursor().index() == ChangeCursor.EARLIEST_INDEX ? request.cursor() : createCursor(position);
         ChangeImage firstImage = changes.isEmpty() ? null : changes.getFirst().image();
-        int generation = firstImage == null ? table.id() : firstImage.tableId() - (firstImage.kind() == ChangeImage.Kind.TRUNCATE ? 1 : 0);
+        int generation = firstImage == null
+                ? table.id()
+                : firstImage.tableId() - (firstImage.kind() == ChangeImage.Kind.TRUNCATE ? 1 : 0);
         return finishResult(new ChangeHeader(ChangeOperation.START, cursor, 0, 0, generation), 0, new ByteWriter());
     }
 
@@ -110,6 +116,11 @@ public final class ChangePageReader {
             ChangeHeader.writeValue(null, rows);
         }
         return new ReadResult(earlierRowCount + 1, rows.finishArray(), null, List.of());
+    }
+
+    /** Returns the number of changes in the result of {@link #readPage}. */
+    public int getChangeCount() {
+        return Math.min(changes.size(), request.rowLimit());
     }
 
     private @Nullable ImagePosition findStartPosition(ImagePosition endPosition) {

@@ -15,7 +15,6 @@ import io.rangeview.query.parse.SchemaStatement.AlterKeyspace;
 import io.rangeview.query.parse.SchemaStatement.AlterTable;
 import io.rangeview.query.parse.SchemaStatement.AlterType;
 import io.rangeview.query.parse.SchemaStatement.AlterView;
-import io.rangeview.query.parse.SchemaStatement.Alteration;
 import io.rangeview.query.parse.SchemaStatement.CreateKeyspace;
 import io.rangeview.query.parse.SchemaStatement.CreateTable;
 import io.rangeview.query.parse.SchemaStatement.CreateType;
@@ -174,7 +173,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         return switch (statement) {
             case CreateKeyspace create -> KeyspaceChanges.getWarnings(create.properties(), metadata);
             case AlterKeyspace alter -> KeyspaceChanges.getWarnings(alter.properties(), metadata);
-            
+
             default -> List.of();
         };
     }

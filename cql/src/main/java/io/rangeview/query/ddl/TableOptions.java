@@ -1,11 +1,11 @@
 package io.rangeview.query.ddl;
 
-import io.rangeview.schema.ChangeStreams;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Property;
 import io.rangeview.query.term.Literals;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.DurationValue;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
@@ -30,7 +30,7 @@ public final class TableOptions {
     private static final int MAX_TTL_SECONDS = 630_720_000;
     private static final int MAX_BUCKET_COUNT = 64;
     private static final String CDC = "cdc";
-private static final String COPY = "copy";
+    private static final String COPY = "copy";
     private static final String REFERENCE = "reference";
     private static final Duration LOWEST_MAX_STALENESS = Duration.ofSeconds(1);
     private static final Duration HIGHEST_MAX_STALENESS = Duration.ofDays(365);
@@ -39,7 +39,7 @@ private static final String COPY = "copy";
 
     /** Returns the CQL text of each option that was set or differs from its default, by name. */
     public static Map<String, String> formatOptions(Table table) {
- Map<String, String> options = getVisibleOptions(table);
+        Map<String, String> options = getVisibleOptions(table);
         if (table.defaultTtlSeconds() != 0) {
             options.put(DEFAULT_TIME_TO_LIVE, String.valueOf(table.defaultTtlSeconds()));
         }
@@ -110,11 +110,14 @@ private static final String COPY = "copy";
     private static Table applyOption(Table table, Property property) {
         return switch (property.name()) {
             case CDC -> applyCdc(table, property);
- case ChangeStreams.RETENTION_OPTION -> {
-    checkBaseTable(table);
-    yield putOption(table, property.name(), String.valueOf(PropertyValues.getInteger(property, 1, MAX_TTL_SECONDS)));
- }
- case DEFAULT_TIME_TO_LIVE -> applyDefaultTtl(table, property);
+            case ChangeStreams.RETENTION_OPTION -> {
+                checkBaseTable(table);
+                yield putOption(
+                        table,
+                        property.name(),
+                        String.valueOf(PropertyValues.getInteger(property, 1, MAX_TTL_SECONDS)));
+            }
+            case DEFAULT_TIME_TO_LIVE -> applyDefaultTtl(table, property);
             case MAX_STALENESS ->
                 table.withView(getView(table, property).withMaxStalenessMillis(parseMaxStalenessMillis(property)));
             case BUCKETS -> {

@@ -1,10 +1,8 @@
 package io.rangeview.query.parse;
 
-import io.rangeview.query.parse.CqlLexer;
-import io.rangeview.query.parse.CqlParser;
-import io.rangeview.query.api.QueryException;
 import static io.rangeview.query.parse.NameBuilder.buildIdentifier;
 
+import io.rangeview.query.api.QueryException;
 import io.rangeview.query.parse.Statement.Describe.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +16,12 @@ record ReadStatementBuilder(ExpressionBuilder expressions) {
             selectors.add(new Statement.Selector(expressions.buildExpression(selector.expression()), alias));
         }
         String functionName = context.tableFunction == null ? null : buildIdentifier(context.tableFunction);
- if (functionName != null && !functionName.equals("changes")) {
-   throw QueryException.createInvalid("FROM takes a table or changes(table), got " + functionName + "(...)");
- }
- return new Statement.Select(
-                expressions.buildTableName(context.tableName()), functionName != null,
+        if (functionName != null && !functionName.equals("changes")) {
+            throw QueryException.createInvalid("FROM takes a table or changes(table), got " + functionName + "(...)");
+        }
+        return new Statement.Select(
+                expressions.buildTableName(context.tableName()),
+                functionName != null,
                 context.JSON_MODIFIER() != null,
                 context.DISTINCT_MODIFIER() != null,
                 selectors,

@@ -1,6 +1,5 @@
 package io.rangeview.query.parse;
 
-import io.rangeview.query.parse.CqlParser;
 import static io.rangeview.query.api.QueryException.createInvalid;
 import static io.rangeview.query.api.QueryException.createUnsupported;
 import static io.rangeview.query.parse.ExpressionBuilder.buildLiteral;
@@ -134,9 +133,9 @@ final class SchemaStatementBuilder {
     /** A view has one row for each matching base row, in the order of its key. */
     private static void checkViewClauses(CqlParser.SelectContext select) {
         if (select.tableFunction != null) {
- throw createUnsupported("a materialized view of a change stream");
-}
-if (select.GROUP() != null) {
+            throw createUnsupported("a materialized view of a change stream");
+        }
+        if (select.GROUP() != null) {
             throw createUnsupported(
                     "GROUP BY in a materialized view; key the view by those columns, and group when reading it");
         }

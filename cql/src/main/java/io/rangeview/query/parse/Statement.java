@@ -16,10 +16,12 @@ public sealed interface Statement
     record Selector(Expression expression, @Nullable String alias) {}
 
     /**
- * @param readsChanges whether the source is {@code changes(table)}
- * @param selectors empty for {@code *}
- */
- record Select(TableName table, boolean readsChanges,
+     * @param readsChanges whether the source is {@code changes(table)}
+     * @param selectors empty for {@code *}
+     */
+    record Select(
+            TableName table,
+            boolean readsChanges,
             boolean isJson,
             boolean isDistinct,
             List<Selector> selectors,

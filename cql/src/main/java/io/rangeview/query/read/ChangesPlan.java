@@ -1,36 +1,37 @@
 package io.rangeview.query.read;
 
-import io.rangeview.schema.RangeLayout;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.parse.Expression;
+import io.rangeview.query.parse.Relation;
+import io.rangeview.query.parse.Statement;
+import io.rangeview.query.plan.Execution;
+import io.rangeview.query.plan.Plan;
+import io.rangeview.query.term.Term;
+import io.rangeview.query.term.TermCompiler;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.stream.ChangeCursor;
 import io.rangeview.request.stream.ChangeHeader;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.ChangeStreams;
-import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
-import io.rangeview.query.api.ColumnSpecification;
-import java.util.concurrent.CompletableFuture;
 import io.rangeview.schema.CqlType;
-import io.rangeview.query.plan.Execution;
-import io.rangeview.query.parse.Expression;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.rangeview.schema.Operator;
-import io.rangeview.query.plan.Plan;
-import io.rangeview.query.api.QueryException;
-import io.rangeview.query.api.QueryOptions;
-import io.rangeview.query.api.QueryResult;
-import io.rangeview.request.ReadResult;
-import io.rangeview.query.parse.Relation;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
-import io.rangeview.query.parse.Statement;
 import io.rangeview.schema.Table;
-import io.rangeview.query.term.Term;
-import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
 /**
  * A {@code SELECT} from {@code changes(table)}. One execution returns one page without a paging state, because its last cursor
  * continues it. The cursors {@code 'earliest'} and {@code 'latest'} return the first cursor of each range instead.
@@ -51,8 +52,10 @@ public final class ChangesPlan implements Plan {
         this.table = table;
         this.streamId = ChangeStreams.getStreamId(schema, table);
         if (streamId == ChangeStreams.NO_STREAM) {
-            String advice = table.isView() ? "read that of its base table" : "start one with ALTER TABLE ... WITH cdc = true";
-            throw new QueryException.MissingMetadata(QueryException.Kind.INVALID, table.getQualifiedName() + " has no change stream; " + advice);
+            String advice =
+                    table.isView() ? "read that of its base table" : "start one with ALTER TABLE ... WITH cdc = true";
+            throw new QueryException.MissingMetadata(
+                    QueryException.Kind.INVALID, table.getQualifiedName() + " has no change stream; " + advice);
         }
         checkClauses(statement);
         TermCompiler compiler = new TermCompiler(schema, table);
@@ -72,10 +75,16 @@ public final class ChangesPlan implements Plan {
         CompletableFuture<List<ReadResult>> results = switch (Values.decodeText(text)) {
             case "earliest" -> readStarts(execution, ChangeCursor.EARLIEST_INDEX, new ArrayList<>());
             case "latest" -> readStarts(execution, ChangeCursor.LATEST_INDEX, new ArrayList<>());
-            default -> readRange(execution, parseCursor(text, execution.database().getMetadata()), computeRowLimit(execution)).thenApply(List::of);
+            default ->
+                readRange(execution, parseCursor(text, execution.database().getMetadata()), computeRowLimit(execution))
+                        .thenApply(List::of);
         };
         return results.thenApply(parts -> new QueryResult.Rows(
-                resultColumns, parts.stream().mapToInt(ReadResult::rowCount).sum(), parts.stream().map(ReadResult::rows).toList(), null, List.of()));
+                resultColumns,
+                parts.stream().mapToInt(ReadResult::rowCount).sum(),
+                parts.stream().map(ReadResult::rows).toList(),
+                null,
+                List.of()));
     }
 
     @Override
@@ -89,26 +98,44 @@ public final class ChangesPlan implements Plan {
     }
 
     private static void checkClauses(Statement.Select statement) {
-        if (statement.isJson() || statement.isDistinct() || !statement.groupBy().isEmpty() || !statement.orderings().isEmpty() || statement.partitionLimit() != null) {
-            throw QueryException.createUnsupported("JSON, DISTINCT, GROUP BY, ORDER BY and PER PARTITION LIMIT on a change stream");
+        if (statement.isJson()
+                || statement.isDistinct()
+                || !statement.groupBy().isEmpty()
+                || !statement.orderings().isEmpty()
+                || statement.partitionLimit() != null) {
+            throw QueryException.createUnsupported(
+                    "JSON, DISTINCT, GROUP BY, ORDER BY and PER PARTITION LIMIT on a change stream");
         }
-        Relation relation = statement.relations().size() == 1 ? statement.relations().getFirst() : null;
-        if (relation == null || relation.kind() != Relation.Kind.COLUMN || relation.operator() != Operator.EQUAL || !relation.columnNames().equals(List.of(CURSOR))) {
-            throw QueryException.createInvalid("a change stream takes one restriction: WHERE cursor = 'earliest', 'latest' or the cursor of an earlier result");
+        Relation relation =
+                statement.relations().size() == 1 ? statement.relations().getFirst() : null;
+        if (relation == null
+                || relation.kind() != Relation.Kind.COLUMN
+                || relation.operator() != Operator.EQUAL
+                || !relation.columnNames().equals(List.of(CURSOR))) {
+            throw QueryException.createInvalid(
+                    "a change stream takes one restriction: WHERE cursor = 'earliest', 'latest' or the cursor of an earlier result");
         }
     }
 
     /** Every result has the key columns, so naming one has no effect. */
     private static List<Column> selectValueColumns(Statement.Select statement, TermCompiler compiler) {
-        List<Column> columns = statement.selectors().isEmpty() ? compiler.getTable().getColumns() : new ArrayList<>();
+        List<Column> columns =
+                statement.selectors().isEmpty() ? compiler.getTable().getColumns() : new ArrayList<>();
         for (Statement.Selector selector : statement.selectors()) {
-            if (selector.alias() != null || !(selector.expression() instanceof Expression.ColumnName(String name)) || compiler.getTable().findColumn(name) == null) {
-                throw QueryException.createInvalid("a SELECT from a change stream takes * or columns of " + compiler.getTable().getQualifiedName()
-                        + ", without old_, new_, functions or aliases. It always returns the operation, the cursor and the key");
+            if (selector.alias() != null
+                    || !(selector.expression() instanceof Expression.ColumnName(String name))
+                    || compiler.getTable().findColumn(name) == null) {
+                throw QueryException.createInvalid(
+                        "a SELECT from a change stream takes * or columns of "
+                                + compiler.getTable().getQualifiedName()
+                                + ", without old_, new_, functions or aliases. It always returns the operation, the cursor and the key");
             }
             columns.add(compiler.getColumn(name));
         }
-        return columns.stream().filter(column -> !column.isPrimaryKey()).distinct().toList();
+        return columns.stream()
+                .filter(column -> !column.isPrimaryKey())
+                .distinct()
+                .toList();
     }
 
     private void addResultColumns(TermCompiler compiler) {
@@ -126,22 +153,35 @@ public final class ChangesPlan implements Plan {
     private ChangeCursor parseCursor(byte[] text, ClusterMetadata metadata) {
         ChangeCursor cursor = ChangeCursor.parseText(text);
         if (cursor == null) {
-            throw QueryException.createInvalid("the cursor is malformed; it must be 'earliest', 'latest' or the cursor of an earlier result");
+            throw QueryException.createInvalid(
+                    "the cursor is malformed; it must be 'earliest', 'latest' or the cursor of an earlier result");
         }
         ChangeCursor expected = createCursor(metadata, metadata.getLayout().getRange(cursor.firstToken()), 0);
-        if (cursor.clusterHash() != expected.clusterHash() || cursor.firstToken() != expected.firstToken() || cursor.lastToken() != expected.lastToken()) {
+        if (cursor.clusterHash() != expected.clusterHash()
+                || cursor.firstToken() != expected.firstToken()
+                || cursor.lastToken() != expected.lastToken()) {
             throw QueryException.createInvalid("the cursor belongs to another cluster");
         }
         if (cursor.streamId() != streamId) {
-            throw new QueryException.MissingMetadata(QueryException.Kind.INVALID,
-                    "The cursor has expired, or belongs to another table: the change stream of " + table.getQualifiedName() + " starts again when the table is created or restored, and after cdc = false");
+            throw new QueryException.MissingMetadata(
+                    QueryException.Kind.INVALID,
+                    "The cursor has expired, or belongs to another table: the change stream of "
+                            + table.getQualifiedName()
+                            + " starts again when the table is created or restored, and after cdc = false");
         }
         return cursor;
     }
 
     private ChangeCursor createCursor(ClusterMetadata metadata, int range, long index) {
         RangeLayout layout = metadata.getLayout();
-        return new ChangeCursor(metadata.identity().clusterId().hashCode(), streamId, layout.getFirstToken(range), layout.getLastToken(range), 0, index, 0);
+        return new ChangeCursor(
+                metadata.identity().clusterId().hashCode(),
+                streamId,
+                layout.getFirstToken(range),
+                layout.getLastToken(range),
+                0,
+                index,
+                0);
     }
 
     private int computeRowLimit(Execution execution) {
@@ -150,7 +190,8 @@ public final class ChangesPlan implements Plan {
     }
 
     /** Adds the start of each remaining range to {@code results}. No limit applies, because a consumer needs all of them. */
-    private CompletableFuture<List<ReadResult>> readStarts(Execution execution, long startIndex, List<ReadResult> results) {
+    private CompletableFuture<List<ReadResult>> readStarts(
+            Execution execution, long startIndex, List<ReadResult> results) {
         ClusterMetadata metadata = execution.database().getMetadata();
         int endRange = Math.min(metadata.getLayout().rangeCount(), results.size() + MAX_PARALLEL_START_READS);
         List<CompletableFuture<ReadResult>> reads = IntStream.range(results.size(), endRange)
@@ -159,13 +200,21 @@ public final class ChangesPlan implements Plan {
         if (reads.isEmpty()) {
             return CompletableFuture.completedFuture(results);
         }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenCompose(_ -> {
-            reads.forEach(read -> results.add(read.resultNow()));
-            return readStarts(execution, startIndex, results);
-        });
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> {
+                    reads.forEach(read -> results.add(read.resultNow()));
+                    return readStarts(execution, startIndex, results);
+                });
     }
 
     private CompletableFuture<ReadResult> readRange(Execution execution, ChangeCursor cursor, int rowLimit) {
-        return execution.database().readChanges(new ChangeRequest(table.id(), execution.schemaVersion(), cursor, valueColumns.stream().map(Column::id).toList(), rowLimit));
+        return execution
+                .database()
+                .readChanges(new ChangeRequest(
+                        table.id(),
+                        execution.schemaVersion(),
+                        cursor,
+                        valueColumns.stream().map(Column::id).toList(),
+                        rowLimit));
     }
 }

@@ -121,7 +121,9 @@ public record NodeMetrics(
                     formatConstant(cause.name()));
         }
         for (Counter counter : Counter.values()) {
-            if (!COORDINATOR_REFUSALS.contains(counter)) {
+            if (counter == Counter.CHANGE_STREAM_BYTES) {
+                metrics.addGauge("change_stream_bytes", "Size of the retained changes.", status.getCounter(counter));
+            } else if (!COORDINATOR_REFUSALS.contains(counter)) {
                 long value = status.getCounter(counter);
                 String name = formatConstant(counter.name());
                 metrics.addCounter(name, "Count of " + name.replace('_', ' ') + " on this node.", value);
