@@ -1,5 +1,10 @@
 package io.rangeview.simulation.cluster;
 
+import java.util.Collections;
+import io.rangeview.schema.IndexDefinition;
+import io.rangeview.coordinator.read.IndexLookup;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
@@ -38,7 +43,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Counts what the nodes of a large simulated cluster cost: idle, under writes, and in a view build, a restore and a repair. {@code
+ * Counts what the nodes of a large simulated cluster cost: idle, under writes, and in a view build, a restore, a repair and index lookups. {@code
  * scripts/simulate census NODES RANGES VIEWS [EVENT...]} runs it. Task times are real, and like memory they include the simulator's own
  * network and stores.
  */
@@ -51,7 +56,8 @@ public final class ScaleProfiler {
     private static final RaftLogOptions LOG_OPTIONS = ShipmentCluster.LARGE_LOG_OPTIONS;
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    private static final List<String> EVENTS = List.of("build", "restore", "repair");
+    private static final List<String> EVENTS = List.of("build", "restore", "repair", "lookups");
+private static final int LOOKUPS_PER_SECOND_PER_NODE = Integer.getInteger("census.lookups", 200);
 
     private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedCluster cluster;
@@ -97,7 +103,10 @@ public final class ScaleProfiler {
         census.simulator.runFor(Duration.ofSeconds(1));
         census.measurePhase("writing", () -> census.simulator.runFor(MEASURED_TIME));
         for (String event : events) {
-            census.measurePhase(event, () -> census.runEvent(event));
+            if (event.equals("lookups")) {
+census.createIndex();
+}
+census.measurePhase(event, () -> census.runEvent(event));
         }
 
         System.gc();
@@ -151,12 +160,40 @@ public final class ScaleProfiler {
         switch (event) {
             case "build" ->
                 createViews(cluster.getLatestMetadata().schema().getViews().size() + 1);
-            case "restore" -> restoreLastMachine();
+            case "lookups" -> runLookups();
+case "restore" -> restoreLastMachine();
             default -> repairAllRanges();
         }
     }
 
-    private void restoreLastMachine() {
+    private void createIndex() {
+var index = new IndexDefinition("by_driver", Shipments.DRIVER, IndexDefinition.Target.WHOLE_VALUE, null, Map.of());
+machines.getFirst().callNode(node -> node.getDatabase().changeSchema(schema -> schema.withTable(index.createView(schema.nextTableId(), Shipments.TABLE, Schema.DEFAULT_MAX_STALENESS_MILLIS, 1))));
+runUntil(metadata -> !metadata.schema().listIndexesOf(Shipments.TABLE.id()).isEmpty() && haveJobsEnded(metadata));
+simulator.runFor(SETTLING_TIME);
+}
+
+/** Looks up absent values, so the phase counts the proofs and no base read. */
+private void runLookups() {
+Schema schema = cluster.getLatestMetadata().schema();
+Table index = schema.listIndexesOf(Shipments.TABLE.id()).getFirst();
+List<Long> latencyNanos = new ArrayList<>();
+long lookupCount = LOOKUPS_PER_SECOND_PER_NODE * MEASURED_TIME.toSeconds() * machines.size();
+for (int count = 0; count < lookupCount; count++) {
+simulator.schedule(simulator.getRandom().nextLong(MEASURED_TIME.toNanos()), () -> {
+long startNanos = simulator.getNowNanos();
+var restriction = new IndexLookup.Restriction(index, List.of(simulator.getRandom().nextLong()));
+cluster.drawMachine().callNode(node -> new IndexLookup(Shipments.TABLE, schema.version(), List.of(restriction), node.getDatabase()::read)
+.findCandidates(RowKeys.getTokenKeyRange(Shipments.TABLE.id(), Long.MIN_VALUE, Long.MAX_VALUE), 1)
+.thenRun(() -> latencyNanos.add(simulator.getNowNanos() - startNanos)));
+});
+}
+simulator.runUntil(() -> latencyNanos.size() == lookupCount, MEASURED_TIME.multipliedBy(2));
+Collections.sort(latencyNanos);
+output.printf("%,d of %,d lookups answered: p50 %.1f ms, p99 %.1f ms%n", latencyNanos.size(), lookupCount, latencyNanos.get(latencyNanos.size() / 2) / 1e6, latencyNanos.get(latencyNanos.size() * 99 / 100) / 1e6);
+}
+
+private void restoreLastMachine() {
         Machine lostMachine = cluster.getMachines().getLast();
         long nodeId = lostMachine.getDisk().getNodeId();
         lostMachine.getProcess().kill();

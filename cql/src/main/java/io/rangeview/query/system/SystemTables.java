@@ -30,6 +30,7 @@ public final class SystemTables {
         if (traces != null) {
             tables.addAll(new TraceTables(database, traces).createTables());
         }
+        tables.add(IndexInfoTable.createTable(database));
         tables.addAll(extraTables);
         tables.addAll(VirtualSchemaTables.createTables(database, tables));
         return List.copyOf(tables);
