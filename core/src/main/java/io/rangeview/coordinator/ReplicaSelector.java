@@ -1,5 +1,7 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.schema.Table;
+import io.rangeview.transport.Transport;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.ReplicaLayout;
@@ -18,12 +20,15 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names. That
  * ends while reads of the range queue up, because a hot range needs the CPUs of all its replicas.
  *
+ * <p>In a large cluster, all serial reads of indexes go first to one slot. They are small, and their proofs then cost only that slot's sources a round.
+ *
  * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
  * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second. A repeated read
  * also leaves that round once it has waited {@link ServiceLimits#MAX_QUEUE_DELAY_NANOS}, because the others could use up its timeout.
  */
 final class ReplicaSelector {
     private static final int MAX_PENDING_READS_WITH_AFFINITY = 4;
+private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
     private final CoordinatorEnvironment environment;
     private final LocalSite localSite;
@@ -53,7 +58,11 @@ final class ReplicaSelector {
     /** @param pendingViewReadCount this shard's other unanswered view reads of {@code range} */
     int chooseFirstSlot(int range, Call.Operation operation, int pendingViewReadCount) {
         ReadRequest viewRead = operation.findViewRead();
-        return chooseFirstSlot(
+if (viewRead != null && shouldShareProofs(viewRead, pendingViewReadCount)) {
+List<Long> replicaIds = getReplicaIds(range, operation);
+return skipAvoidedSlots(replicaIds, localSite.findNearestSlot(replicaIds, 0));
+}
+return chooseFirstSlot(
                 getReplicaIds(range, operation),
                 viewRead == null
                         ? operation.getPreferredNodeId()
@@ -82,7 +91,20 @@ final class ReplicaSelector {
                 : localSite.findNearestSlot(
                         replicaIds,
                         runtime.random().nextInt(Math.max(replicaIds.size(), ReplicaLayout.VIEW_SLOT_COUNT)));
-        for (int offset = 0; offset < replicaIds.size(); offset++) {
+return skipAvoidedSlots(replicaIds, slot);
+}
+
+private boolean shouldShareProofs(ReadRequest viewRead, int pendingViewReadCount) {
+if (!viewRead.isSerial() || pendingViewReadCount >= MAX_PENDING_LOOKUPS_IN_ONE_SLOT) {
+return false;
+}
+ClusterMetadata metadata = environment.metadata().get();
+Table view = metadata.schema().findTable(viewRead.tableId());
+return view != null && view.isIndex() && metadata.members().size() > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
+}
+
+private int skipAvoidedSlots(List<Long> replicaIds, int slot) {
+for (int offset = 0; offset < replicaIds.size(); offset++) {
             if (!shouldAvoid(replicaIds.get((slot + offset) % replicaIds.size()))) {
                 return slot + offset;
             }

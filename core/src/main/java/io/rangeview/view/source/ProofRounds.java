@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import java.util.function.IntSupplier;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -28,9 +29,15 @@ final class ProofRounds {
     /** A round costs a read index for each range, so periodic rounds are further apart on a shard with many. */
     private static final long ROUND_INTERVAL_NANOS_PER_RANGE = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final ShardRuntime runtime;
+    /** Each subscriber probes on its own schedule, so without this interval a shard with many would run a round for every probe. */
+private static final long URGENT_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
+
+private static final long MAX_URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+private final ShardRuntime runtime;
     private final Collection<RangeSource> ranges;
-    private final CoalescedTask urgentRound;
+    private final IntSupplier streamCount;
+private final CoalescedTask urgentRound;
     private Map<OutgoingStream, StreamRequest.Probe> unansweredProbes = new LinkedHashMap<>();
     private long roundCount;
     private long lastRoundNanos;
@@ -51,10 +58,11 @@ final class ProofRounds {
     }
 
     /** Creates the rounds of {@code ranges}, a live view of the shard's sources. */
-    ProofRounds(ShardRuntime runtime, Collection<RangeSource> ranges) {
+    ProofRounds(ShardRuntime runtime, Collection<RangeSource> ranges, IntSupplier streamCount) {
+this.streamCount = streamCount;
         this.runtime = runtime;
         this.ranges = ranges;
-        this.urgentRound = new CoalescedTask(runtime.loop(), this::startRound);
+        this.urgentRound = new CoalescedTask(this::scheduleUrgentRound, this::startRound);
         this.lastRoundNanos = runtime.getNowNanos();
     }
 
@@ -81,7 +89,17 @@ final class ProofRounds {
         }
     }
 
-    private void startRound() {
+    private void scheduleUrgentRound(Runnable task) {
+long intervalNanos = Math.min((streamCount.getAsInt() - 1) * URGENT_INTERVAL_NANOS_PER_STREAM, MAX_URGENT_INTERVAL_NANOS);
+long delayNanos = lastRoundNanos + intervalNanos - runtime.getNowNanos();
+if (delayNanos > 0) {
+runtime.loop().schedule(delayNanos, task);
+} else {
+runtime.loop().execute(task);
+}
+}
+
+private void startRound() {
         if (unansweredProbes.isEmpty()) {
             return;
         }

@@ -32,9 +32,9 @@ final class SubscriptionManager {
     private static final long MAX_UNPROVEN_PROBES =
             StreamTiming.PROOF_TIMEOUT_NANOS / StreamTiming.PROBE_INTERVAL_NANOS;
     private static final long MIN_URGENT_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-    private static final long URGENT_PROBE_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long URGENT_PROBE_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
     private static final long SYNCHRONIZATION_TIMEOUT_NANOS = 2 * StreamTiming.PROBE_INTERVAL_NANOS;
-    private static final long GATE_DELAY_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long GATE_DELAY_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(100);
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** More would wait in the connection's queue, in front of Raft's messages. */
     private static final long MAX_WINDOW_BYTES = 4 << 20;

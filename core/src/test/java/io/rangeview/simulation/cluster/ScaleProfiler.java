@@ -57,7 +57,7 @@ public final class ScaleProfiler {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final List<String> EVENTS = List.of("build", "restore", "repair", "lookups");
-private static final int LOOKUPS_PER_SECOND_PER_NODE = Integer.getInteger("census.lookups", 200);
+private static final int LOOKUPS_PER_SECOND_PER_NODE = 200;
 
     private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedCluster cluster;

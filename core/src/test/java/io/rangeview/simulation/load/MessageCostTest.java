@@ -1,5 +1,14 @@
 package io.rangeview.simulation.load;
 
+import io.rangeview.coordinator.read.IndexCandidates;
+import io.rangeview.schema.IndexDefinition;
+import io.rangeview.coordinator.read.IndexLookup;
+import io.rangeview.schema.KeyRange;
+import java.util.Map;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.schema.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.simulation.cluster.Machine;
@@ -12,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Bounds the internode messages of a write that changes one view row. */
+/** Bounds the internode messages of a write that changes one view row, and of an index lookup. */
 class MessageCostTest {
     private static final int WRITE_COUNT = 2000;
 
@@ -30,7 +39,28 @@ class MessageCostTest {
         assertThat((double) counts.sumCounts() / WRITE_COUNT).isBetween(4.0, 10.0);
     }
 
-    private static MessageCounts insertRows(int nodeCount, int rangeCount, Duration interval) {
+    @Test
+void sharesProofsAmongTheIndexLookupsOfAllNodes() {
+int nodeCount = 24;
+int lookupCount = 4800;
+ShipmentCluster cluster = new ShipmentCluster(1, nodeCount, 64);
+Table index = new IndexDefinition("by_driver", Shipments.DRIVER, IndexDefinition.Target.WHOLE_VALUE, null, Map.of()).createView(2, Shipments.TABLE, Schema.DEFAULT_MAX_STALENESS_MILLIS, 1);
+cluster.createView(index);
+KeyRange allKeys = RowKeys.getTokenKeyRange(Shipments.TABLE.id(), Long.MIN_VALUE, Long.MAX_VALUE);
+MessageCounts counts = new MessageCounts(cluster.getCluster().getNetwork());
+
+List<CompletableFuture<IndexCandidates>> lookups = new ArrayList<>();
+for (int count = 0; count < lookupCount; count++) {
+var restrictions = List.of(new IndexLookup.Restriction(index, List.of(cluster.getSimulator().getRandom().nextLong())));
+lookups.add(cluster.call(cluster.getMachine(count % nodeCount), node -> new IndexLookup(Shipments.TABLE, 0, restrictions, node.getDatabase()::read).findCandidates(allKeys, 1)));
+cluster.runFor(Duration.ofSeconds(1).dividedBy(lookupCount));
+}
+lookups.forEach(cluster::waitFor);
+
+assertThat((double) counts.sumCounts() / lookupCount).isBetween(2.0, 32.0);
+}
+
+private static MessageCounts insertRows(int nodeCount, int rangeCount, Duration interval) {
         ShipmentCluster cluster = new ShipmentCluster(1, nodeCount, rangeCount);
         cluster.createView(ShipmentCluster.DRIVER_VIEW);
         MessageCounts counts = new MessageCounts(cluster.getCluster().getNetwork());
