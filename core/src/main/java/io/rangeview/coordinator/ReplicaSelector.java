@@ -1,13 +1,13 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.schema.Table;
-import io.rangeview.transport.Transport;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Table;
+import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.CacheAffinity;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +28,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class ReplicaSelector {
     private static final int MAX_PENDING_READS_WITH_AFFINITY = 4;
-private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
+    private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
     private final CoordinatorEnvironment environment;
     private final LocalSite localSite;
@@ -58,11 +58,11 @@ private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
     /** @param pendingViewReadCount this shard's other unanswered view reads of {@code range} */
     int chooseFirstSlot(int range, Call.Operation operation, int pendingViewReadCount) {
         ReadRequest viewRead = operation.findViewRead();
-if (viewRead != null && shouldShareProofs(viewRead, pendingViewReadCount)) {
-List<Long> replicaIds = getReplicaIds(range, operation);
-return skipAvoidedSlots(replicaIds, localSite.findNearestSlot(replicaIds, 0));
-}
-return chooseFirstSlot(
+        if (viewRead != null && shouldShareProofs(viewRead, pendingViewReadCount)) {
+            List<Long> replicaIds = getReplicaIds(range, operation);
+            return skipAvoidedSlots(replicaIds, localSite.findNearestSlot(replicaIds, 0));
+        }
+        return chooseFirstSlot(
                 getReplicaIds(range, operation),
                 viewRead == null
                         ? operation.getPreferredNodeId()
@@ -91,20 +91,20 @@ return chooseFirstSlot(
                 : localSite.findNearestSlot(
                         replicaIds,
                         runtime.random().nextInt(Math.max(replicaIds.size(), ReplicaLayout.VIEW_SLOT_COUNT)));
-return skipAvoidedSlots(replicaIds, slot);
-}
+        return skipAvoidedSlots(replicaIds, slot);
+    }
 
-private boolean shouldShareProofs(ReadRequest viewRead, int pendingViewReadCount) {
-if (!viewRead.isSerial() || pendingViewReadCount >= MAX_PENDING_LOOKUPS_IN_ONE_SLOT) {
-return false;
-}
-ClusterMetadata metadata = environment.metadata().get();
-Table view = metadata.schema().findTable(viewRead.tableId());
-return view != null && view.isIndex() && metadata.members().size() > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
-}
+    private boolean shouldShareProofs(ReadRequest viewRead, int pendingViewReadCount) {
+        if (!viewRead.isSerial() || pendingViewReadCount >= MAX_PENDING_LOOKUPS_IN_ONE_SLOT) {
+            return false;
+        }
+        ClusterMetadata metadata = environment.metadata().get();
+        Table view = metadata.schema().findTable(viewRead.tableId());
+        return view != null && view.isIndex() && metadata.members().size() > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
+    }
 
-private int skipAvoidedSlots(List<Long> replicaIds, int slot) {
-for (int offset = 0; offset < replicaIds.size(); offset++) {
+    private int skipAvoidedSlots(List<Long> replicaIds, int slot) {
+        for (int offset = 0; offset < replicaIds.size(); offset++) {
             if (!shouldAvoid(replicaIds.get((slot + offset) % replicaIds.size()))) {
                 return slot + offset;
             }

@@ -3,6 +3,7 @@ package io.rangeview.protocol;
 import static io.rangeview.protocol.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultProtocolVersion;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
@@ -95,6 +96,31 @@ class DriverMetadataTest {
             assertThat(view.getBaseTable().asInternal()).isEqualTo("items");
             assertThat(view.includesAllColumns()).isTrue();
             assertThat(view.getWhereClause().orElseThrow()).contains("name IS NOT NULL");
+        }
+    }
+
+    @Test
+    void describesIndexesAndHidesTheirViews() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            session.execute("CREATE TABLE shop.tagged (id int PRIMARY KEY, code text, tags map<text, int>)");
+            session.execute("CREATE INDEX ON shop.tagged (KEYS(tags))");
+            session.execute("CREATE INDEX by_code ON shop.tagged (code) USING 'sai'");
+
+            var indexes =
+                    getShopKeyspace(session).getTable("tagged").orElseThrow().getIndexes();
+            assertThat(indexes.values())
+                    .extracting(index -> index.getName() + " " + index.getKind() + " " + index.getTarget() + " "
+                            + index.getClassName().orElse("-"))
+                    .containsExactly("by_code CUSTOM code sai", "tagged_tags_idx COMPOSITES keys(tags) -");
+            assertThat(getShopKeyspace(session).getViewsOnTable(CqlIdentifier.fromCql("tagged")))
+                    .isEmpty();
+
+            session.execute("DROP INDEX shop.by_code");
+            assertThat(getShopKeyspace(session).getTable("tagged").orElseThrow().getIndexes())
+                    .hasSize(1);
+            assertThat(session.execute("SELECT index_name FROM system.\"IndexInfo\" WHERE table_name = 'shop'"))
+                    .extracting(row -> row.getString(0))
+                    .containsExactly("tagged_tags_idx");
         }
     }
 

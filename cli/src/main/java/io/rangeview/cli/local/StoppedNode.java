@@ -47,10 +47,11 @@ public final class StoppedNode implements AutoCloseable {
         return metadata;
     }
 
-    /** Damages up to {@code rowCount} rows of a table or view, and returns the range of each. */
+    /** Damages up to {@code rowCount} rows of a table, view or index, and returns the range of each. */
     public List<Integer> injectDrift(String keyspace, String tableName, DriftKind kind, int rowCount) {
         ClusterMetadata metadata = readMetadata();
-        Table table = metadata.schema().findTable(keyspace, tableName);
+        Table namedTable = metadata.schema().findTable(keyspace, tableName);
+        Table table = namedTable != null ? namedTable : metadata.schema().findIndex(keyspace, tableName);
         if (table == null) {
             throw new IllegalArgumentException(
                     "table or view " + keyspace + "." + tableName + " does not exist in " + directory.getPath());

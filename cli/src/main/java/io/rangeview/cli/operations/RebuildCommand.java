@@ -11,7 +11,12 @@ import picocli.CommandLine.Option;
 
 @Command(name = "rebuild", description = "Rebuild a view from its base table while reads go on, and wait.")
 public final class RebuildCommand extends JobStartingCommand {
-    @Option(names = "--view", required = true, paramLabel = "KS.V", description = "The view to rebuild.")
+    @Option(
+            names = "--view",
+            required = true,
+            paramLabel = "KS.V",
+            converter = QualifiedName.ViewConverter.class,
+            description = "The view or index to rebuild.")
     QualifiedName view;
 
     @Override

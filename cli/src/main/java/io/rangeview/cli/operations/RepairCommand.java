@@ -32,7 +32,11 @@ public final class RepairCommand extends JobStartingCommand {
             long elapsedMillis,
             @Nullable String failure) {}
 
-    @Option(names = "--view", paramLabel = "KS.V", description = "Check only this view (default: all).")
+    @Option(
+            names = "--view",
+            paramLabel = "KS.V",
+            converter = QualifiedName.ViewConverter.class,
+            description = "Check only this view or index (default: all).")
     @Nullable
     QualifiedName view;
 

@@ -1,6 +1,5 @@
 package io.rangeview.view.source;
 
-import java.util.function.IntSupplier;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Answers the probes of one shard's streams. A round takes the stamps that have arrived so far, and then asks each replica with
@@ -30,14 +30,14 @@ final class ProofRounds {
     private static final long ROUND_INTERVAL_NANOS_PER_RANGE = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Each subscriber probes on its own schedule, so without this interval a shard with many would run a round for every probe. */
-private static final long URGENT_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final long URGENT_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
 
-private static final long MAX_URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-private final ShardRuntime runtime;
+    private final ShardRuntime runtime;
     private final Collection<RangeSource> ranges;
     private final IntSupplier streamCount;
-private final CoalescedTask urgentRound;
+    private final CoalescedTask urgentRound;
     private Map<OutgoingStream, StreamRequest.Probe> unansweredProbes = new LinkedHashMap<>();
     private long roundCount;
     private long lastRoundNanos;
@@ -59,7 +59,7 @@ private final CoalescedTask urgentRound;
 
     /** Creates the rounds of {@code ranges}, a live view of the shard's sources. */
     ProofRounds(ShardRuntime runtime, Collection<RangeSource> ranges, IntSupplier streamCount) {
-this.streamCount = streamCount;
+        this.streamCount = streamCount;
         this.runtime = runtime;
         this.ranges = ranges;
         this.urgentRound = new CoalescedTask(this::scheduleUrgentRound, this::startRound);
@@ -90,16 +90,17 @@ this.streamCount = streamCount;
     }
 
     private void scheduleUrgentRound(Runnable task) {
-long intervalNanos = Math.min((streamCount.getAsInt() - 1) * URGENT_INTERVAL_NANOS_PER_STREAM, MAX_URGENT_INTERVAL_NANOS);
-long delayNanos = lastRoundNanos + intervalNanos - runtime.getNowNanos();
-if (delayNanos > 0) {
-runtime.loop().schedule(delayNanos, task);
-} else {
-runtime.loop().execute(task);
-}
-}
+        long intervalNanos =
+                Math.min((streamCount.getAsInt() - 1) * URGENT_INTERVAL_NANOS_PER_STREAM, MAX_URGENT_INTERVAL_NANOS);
+        long delayNanos = lastRoundNanos + intervalNanos - runtime.getNowNanos();
+        if (delayNanos > 0) {
+            runtime.loop().schedule(delayNanos, task);
+        } else {
+            runtime.loop().execute(task);
+        }
+    }
 
-private void startRound() {
+    private void startRound() {
         if (unansweredProbes.isEmpty()) {
             return;
         }

@@ -1,10 +1,5 @@
 package io.rangeview.simulation.cluster;
 
-import java.util.Collections;
-import io.rangeview.schema.IndexDefinition;
-import io.rangeview.coordinator.read.IndexLookup;
-import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.Schema;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
@@ -13,12 +8,16 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.placement.InitialPlacement;
+import io.rangeview.coordinator.read.IndexLookup;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.RowOperation.Assignment;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.Simulator;
@@ -29,6 +28,7 @@ import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -57,7 +57,7 @@ public final class ScaleProfiler {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final List<String> EVENTS = List.of("build", "restore", "repair", "lookups");
-private static final int LOOKUPS_PER_SECOND_PER_NODE = 200;
+    private static final int LOOKUPS_PER_SECOND_PER_NODE = 200;
 
     private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedCluster cluster;
@@ -104,9 +104,9 @@ private static final int LOOKUPS_PER_SECOND_PER_NODE = 200;
         census.measurePhase("writing", () -> census.simulator.runFor(MEASURED_TIME));
         for (String event : events) {
             if (event.equals("lookups")) {
-census.createIndex();
-}
-census.measurePhase(event, () -> census.runEvent(event));
+                census.createIndex();
+            }
+            census.measurePhase(event, () -> census.runEvent(event));
         }
 
         System.gc();
@@ -161,39 +161,57 @@ census.measurePhase(event, () -> census.runEvent(event));
             case "build" ->
                 createViews(cluster.getLatestMetadata().schema().getViews().size() + 1);
             case "lookups" -> runLookups();
-case "restore" -> restoreLastMachine();
+            case "restore" -> restoreLastMachine();
             default -> repairAllRanges();
         }
     }
 
     private void createIndex() {
-var index = new IndexDefinition("by_driver", Shipments.DRIVER, IndexDefinition.Target.WHOLE_VALUE, null, Map.of());
-machines.getFirst().callNode(node -> node.getDatabase().changeSchema(schema -> schema.withTable(index.createView(schema.nextTableId(), Shipments.TABLE, Schema.DEFAULT_MAX_STALENESS_MILLIS, 1))));
-runUntil(metadata -> !metadata.schema().listIndexesOf(Shipments.TABLE.id()).isEmpty() && haveJobsEnded(metadata));
-simulator.runFor(SETTLING_TIME);
-}
+        var index =
+                new IndexDefinition("by_driver", Shipments.DRIVER, IndexDefinition.Target.WHOLE_VALUE, null, Map.of());
+        machines.getFirst()
+                .callNode(node -> node.getDatabase()
+                        .changeSchema(schema -> schema.withTable(index.createView(
+                                schema.nextTableId(), Shipments.TABLE, Schema.DEFAULT_MAX_STALENESS_MILLIS, 1))));
+        runUntil(metadata ->
+                !metadata.schema().listIndexesOf(Shipments.TABLE.id()).isEmpty() && haveJobsEnded(metadata));
+        simulator.runFor(SETTLING_TIME);
+    }
 
-/** Looks up absent values, so the phase counts the proofs and no base read. */
-private void runLookups() {
-Schema schema = cluster.getLatestMetadata().schema();
-Table index = schema.listIndexesOf(Shipments.TABLE.id()).getFirst();
-List<Long> latencyNanos = new ArrayList<>();
-long lookupCount = LOOKUPS_PER_SECOND_PER_NODE * MEASURED_TIME.toSeconds() * machines.size();
-for (int count = 0; count < lookupCount; count++) {
-simulator.schedule(simulator.getRandom().nextLong(MEASURED_TIME.toNanos()), () -> {
-long startNanos = simulator.getNowNanos();
-var restriction = new IndexLookup.Restriction(index, List.of(simulator.getRandom().nextLong()));
-cluster.drawMachine().callNode(node -> new IndexLookup(Shipments.TABLE, schema.version(), List.of(restriction), node.getDatabase()::read)
-.findCandidates(RowKeys.getTokenKeyRange(Shipments.TABLE.id(), Long.MIN_VALUE, Long.MAX_VALUE), 1)
-.thenRun(() -> latencyNanos.add(simulator.getNowNanos() - startNanos)));
-});
-}
-simulator.runUntil(() -> latencyNanos.size() == lookupCount, MEASURED_TIME.multipliedBy(2));
-Collections.sort(latencyNanos);
-output.printf("%,d of %,d lookups answered: p50 %.1f ms, p99 %.1f ms%n", latencyNanos.size(), lookupCount, latencyNanos.get(latencyNanos.size() / 2) / 1e6, latencyNanos.get(latencyNanos.size() * 99 / 100) / 1e6);
-}
+    /** Looks up absent values, so the phase counts the proofs and no base read. */
+    private void runLookups() {
+        Schema schema = cluster.getLatestMetadata().schema();
+        Table index = schema.listIndexesOf(Shipments.TABLE.id()).getFirst();
+        List<Long> latencyNanos = new ArrayList<>();
+        long lookupCount = LOOKUPS_PER_SECOND_PER_NODE * MEASURED_TIME.toSeconds() * machines.size();
+        for (int count = 0; count < lookupCount; count++) {
+            simulator.schedule(simulator.getRandom().nextLong(MEASURED_TIME.toNanos()), () -> {
+                long startNanos = simulator.getNowNanos();
+                var restriction = new IndexLookup.Restriction(
+                        index, List.of(simulator.getRandom().nextLong()));
+                cluster.drawMachine()
+                        .callNode(node -> new IndexLookup(
+                                        Shipments.TABLE,
+                                        schema.version(),
+                                        List.of(restriction),
+                                        node.getDatabase()::read)
+                                .findCandidates(
+                                        RowKeys.getTokenKeyRange(Shipments.TABLE.id(), Long.MIN_VALUE, Long.MAX_VALUE),
+                                        1)
+                                .thenRun(() -> latencyNanos.add(simulator.getNowNanos() - startNanos)));
+            });
+        }
+        simulator.runUntil(() -> latencyNanos.size() == lookupCount, MEASURED_TIME.multipliedBy(2));
+        Collections.sort(latencyNanos);
+        output.printf(
+                "%,d of %,d lookups answered: p50 %.1f ms, p99 %.1f ms%n",
+                latencyNanos.size(),
+                lookupCount,
+                latencyNanos.get(latencyNanos.size() / 2) / 1e6,
+                latencyNanos.get(latencyNanos.size() * 99 / 100) / 1e6);
+    }
 
-private void restoreLastMachine() {
+    private void restoreLastMachine() {
         Machine lostMachine = cluster.getMachines().getLast();
         long nodeId = lostMachine.getDisk().getNodeId();
         lostMachine.getProcess().kill();

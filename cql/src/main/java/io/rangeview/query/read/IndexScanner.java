@@ -27,13 +27,12 @@ record IndexScanner(
     CompletableFuture<Optional<ScanPosition>> scanFrom(KeyRange keys, IndexCandidates candidates) {
         memory.setCandidateKeys(candidates.keyPrefixes());
         sink.addWarnings(candidates.warnings());
-        return readCandidates(keys, candidates).thenCompose(position -> {
-            KeyRange remainingKeys = keys.withStart(
-                    position.isPresent() ? position.get().remainingKeys().start() : candidates.endKey());
+        return readCandidates(keys, candidates).thenCompose(resumeKey -> {
+            KeyRange remainingKeys = keys.withStart(resumeKey.orElse(candidates.endKey()));
             if (remainingKeys.isEmpty()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
-            if (position.isPresent() || !sink.shouldContinue()) {
+            if (resumeKey.isPresent() || !sink.shouldContinue()) {
                 return CompletableFuture.completedFuture(Optional.of(findPosition(remainingKeys.start())));
             }
             source.checkTimeout();
@@ -42,7 +41,8 @@ record IndexScanner(
         });
     }
 
-    private CompletableFuture<Optional<ScanPosition>> readCandidates(KeyRange keys, IndexCandidates candidates) {
+    /** The result is the start of the next page, or empty if this one needs further candidates. */
+    private CompletableFuture<Optional<byte[]>> readCandidates(KeyRange keys, IndexCandidates candidates) {
         Database database = source.execution().database();
         List<KeyRange> candidateRanges =
                 candidates.listKeyRanges(keys, database.getMetadata().getLayout());
@@ -55,7 +55,14 @@ record IndexScanner(
                         new RangeScanner.Source(source.select(), source.execution(), source.startNanos(), snapshots),
                         candidateRanges,
                         sink)
-                .scanFrom(new ScanPosition(0, candidateRanges.getFirst()));
+                .scanFrom(new ScanPosition(0, candidateRanges.getFirst()))
+                // As in Cassandra, a full page has a paging state even if no row follows. Some clients' loops rely on
+                // that.
+                .thenApply(position -> position.map(
+                                unread -> unread.remainingKeys().start())
+                        .or(() -> sink.shouldContinue()
+                                ? Optional.empty()
+                                : Optional.of(candidateRanges.getLast().end())));
     }
 
     private ScanPosition findPosition(byte[] key) {
