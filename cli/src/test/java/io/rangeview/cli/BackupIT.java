@@ -24,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -157,6 +158,43 @@ class BackupIT {
         session.execute("DROP TABLE freight.scratch");
         runCommand("undrop", "--release", "--table=freight.scratch").assertSuccess();
         runCommand("undrop", "--table=freight.scratch").assertFailure(1, "no dropped or truncated rows");
+    }
+
+    @Test
+    void restoresStateBeforeUpdateFromContinuousBackup() throws Exception {
+        Instant beforeArchive = Instant.now().minusSeconds(100);
+        runCommand("backup", "--to", directory, "--continuous", "--keep=7d").assertSuccess();
+        session.execute("UPDATE freight.stops SET driver = 70 WHERE id = 5 AND stop = 1");
+        List<String> expectedRows = readRows(session, "stops");
+        Thread.sleep(1000);
+        Instant beforeUpdate = Instant.now();
+        Thread.sleep(1000);
+        session.execute("UPDATE freight.stops SET driver = 71 WHERE id IN (5, 6) AND stop = 1");
+
+        runCommand(
+                        "restore",
+                        "--from",
+                        directory,
+                        "--at",
+                        beforeUpdate,
+                        "--table=freight.stops",
+                        "--as=freight.earlier")
+                .assertSuccess();
+
+        assertThat(readRows(session, "earlier"))
+                .isEqualTo(expectedRows)
+                .isEqualTo(readRows(session, "earlier_by_driver"));
+        runCommand("restore", "--from", directory, "--at", beforeArchive).assertFailure(1, "is outside the archive");
+        assertThat(runCommand("backup", "--list", "--from", directory, "--json")
+                        .assertSuccess()
+                        .parseJson()
+                        .get("restorable_intervals"))
+                .hasSize(1);
+        var status = runCommand("status", "--json").assertSuccess().parseJson();
+        runCommand("jobs", "cancel", status.at("/backup/archive/job_id").asLong())
+                .assertSuccess();
+        session.execute("DROP MATERIALIZED VIEW freight.earlier_by_driver");
+        session.execute("DROP TABLE freight.earlier");
     }
 
     @Test

@@ -98,6 +98,7 @@ final class RemoveNodeCommandTest {
                 false,
                 List.of(),
                 new ClusterStatus.Replication(3, 0, 0, 0),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -44,6 +44,7 @@ final class BackupCut {
     private final List<Long> nodeIds;
     private final Map<Long, List<Integer>> rangesByNodeId = new TreeMap<>();
     private final List<Long> nodeIdsByRange = new ArrayList<>();
+    private long timeMicros;
 
     BackupCut(Driver driver, CutHistory history) {
         this.driver = driver;
@@ -51,6 +52,11 @@ final class BackupCut {
         this.timeoutFactor = history.getTimeoutFactor();
         this.id = driver.environment().runtime().random().nextLong(1, Long.MAX_VALUE);
         this.nodeIds = driver.listReachableMembers();
+    }
+
+    /** Returns the cluster time by which all snapshots were open. */
+    long getTimeMicros() {
+        return timeMicros;
     }
 
     long getId() {
@@ -68,6 +74,7 @@ final class BackupCut {
                 .thenAccept(this::assignRanges)
                 .thenCompose(_ ->
                         runRound(nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of()))))
+                .thenRun(() -> timeMicros = driver.getClusterTimeMicros())
                 .thenCompose(_ -> checkBatchLogs())
                 .thenRun(history::clearFailures)
                 .whenComplete((_, _) -> {

@@ -17,13 +17,15 @@ import java.util.stream.IntStream;
 
 /**
  * The phases of a backup. Phase 0 copies each range at a time of its own. Phase 1 takes a {@link BackupCut}, copies what has
- * changed since, and writes the manifest. If a node fails in phase 1, another cut continues from what was copied.
+ * changed since, writes the manifest, and prunes. If a node fails in phase 1, another cut continues from what was copied.
  */
 record BackupPhases(Driver driver, CutHistory cutHistory) {
     private static final int MAX_PARALLEL_LISTINGS = 16;
 
     CompletableFuture<?> runPhase() {
-        return runUnlessComplete(driver.job().phase() == 0 ? this::copyRanges : this::copyCut);
+        return driver.job().phase() == 0
+                ? runUnlessComplete(this::copyRanges)
+                : runUnlessComplete(this::copyCut).thenCompose(_ -> new BackupPruner(driver).pruneBackups());
     }
 
     /**
@@ -55,7 +57,7 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
         return new RangeTasks(
                         driver,
                         getRangeCount(),
-                        this::listReachableReplicas,
+                        driver::listReachableReplicas,
                         range -> new Task.CopyRange(getLocation(), range, 0),
                         true)
                 .runTasks();
@@ -67,9 +69,10 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
                 .awaitResult(driver.getDatabase().refreshMetadata())
                 .thenCompose(metadata -> driver.steps()
                         .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
-                        .thenCompose(_ -> copyImages(new BackupCut(driver, cutHistory)))
-                        .thenCompose(
-                                images -> finishBackup(new Manifest(metadata.schema(), metadata.roles(), images))));
+                        .thenApply(_ -> new BackupCut(driver, cutHistory))
+                        .thenCompose(cut -> copyImages(cut)
+                                .thenCompose(images -> finishBackup(new Manifest(
+                                        metadata.schema(), metadata.roles(), images, cut.getTimeMicros())))));
     }
 
     private CompletableFuture<List<RangeImage>> copyImages(BackupCut cut) {
@@ -119,12 +122,6 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
                                         + " are missing; all nodes must share the location");
                     }
                 });
-    }
-
-    private List<Long> listReachableReplicas(int range) {
-        return driver.getMetadata().ranges().get(range).replicas().stream()
-                .filter(driver.channel()::isReachable)
-                .toList();
     }
 
     private int getRangeCount() {

@@ -1,7 +1,10 @@
 package io.rangeview.backup;
 
+import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskChannel;
@@ -12,7 +15,9 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.coordinator.Database;
+import io.rangeview.runtime.ClusterClock;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +37,43 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
 
     ClusterMetadata getMetadata() {
         return getDatabase().getMetadata();
+    }
+
+    /** Returns a driver whose finished tasks count for no progress of the job. */
+    Driver withSeparateProgress() {
+        PhaseProgress separateProgress = new PhaseProgress(job);
+        separateProgress.clearFinishedRanges();
+        return new Driver(environment, channel, job, separateProgress, steps);
+    }
+
+    <T> CompletableFuture<T> readJsonFile(String name, Class<T> type) {
+        return steps.awaitResult(getStorage().readFile(getOptions().location(), name))
+                .thenCompose(file -> steps.runOnWorker(() -> BackupFile.decodeJson(name, file, type)));
+    }
+
+    CompletableFuture<Manifest> readManifest(String backupName) {
+        return readJsonFile(Manifest.getFileName(backupName), Manifest.class);
+    }
+
+    CompletableFuture<ArchiveSeries> listRounds(String backupName) {
+        return steps.awaitResult(
+                ArchiveSeries.listRounds(getStorage(), getOptions().location(), backupName));
+    }
+
+    CompletableFuture<Map<String, Long>> listFiles(String directory) {
+        return steps.awaitResult(getStorage().listFiles(getOptions().location(), directory));
+    }
+
+    long getClusterTimeMicros() {
+        return getDatabase()
+                .findClusterTimeMicros()
+                .orElseThrow(() -> BackupException.createUnavailable("it " + ClusterClock.UNSYNCHRONIZED_CAUSE));
+    }
+
+    List<Long> listReachableReplicas(int range) {
+        return getMetadata().ranges().get(range).replicas().stream()
+                .filter(channel::isReachable)
+                .toList();
     }
 
     List<Long> listReachableMembers() {

@@ -1,6 +1,7 @@
 package io.rangeview.backup;
 
 import io.rangeview.backup.task.TaskResult;
+import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
 import java.util.BitSet;
@@ -63,5 +64,9 @@ final class PhaseProgress {
                 rowCount,
                 byteCount,
                 failure);
+    }
+
+    JobProgress createArchiveReport(ArchiveProgress archive) {
+        return new JobProgress(phase, false, 0, 0, List.of(), List.of(), 0, rowCount, byteCount, null, archive);
     }
 }

@@ -31,6 +31,7 @@ final class RangeTasks {
     private final int taskCount;
     private final Map<Long, Integer> taskCountsByNodeId = new HashMap<>();
     private final Map<Integer, Set<Long>> failedNodeIdsByRange = new HashMap<>();
+    private final Map<Integer, Set<Long>> gapNodeIdsByRange = new HashMap<>();
     private final Map<Integer, TaskResult> resultsByRange = new TreeMap<>();
     private final CompletableFuture<Map<Integer, TaskResult>> future = new CompletableFuture<>();
 
@@ -56,6 +57,11 @@ final class RangeTasks {
     CompletableFuture<Map<Integer, TaskResult>> runTasks() {
         pollTasks();
         return future;
+    }
+
+    /** Returns the results so far, also after a failure. */
+    Map<Integer, TaskResult> getResults() {
+        return resultsByRange;
     }
 
     private void pollTasks() {
@@ -125,7 +131,13 @@ final class RangeTasks {
     }
 
     private void handleFailure(int range, long nodeId, BackupException failure) {
-        if (!isRepeatable || failure.getKind() != BackupException.Kind.UNAVAILABLE) {
+        boolean mayAnotherNodeSucceed = failure.getKind() == BackupException.Kind.UNAVAILABLE;
+        if (failure.getKind() == BackupException.Kind.GAP) {
+            Set<Long> nodeIds = gapNodeIdsByRange.computeIfAbsent(range, _ -> new HashSet<>());
+            nodeIds.add(nodeId);
+            mayAnotherNodeSucceed = !nodeIds.containsAll(candidateFinder.apply(range));
+        }
+        if (!isRepeatable || !mayAnotherNodeSucceed) {
             future.completeExceptionally(failure);
             return;
         }

@@ -1,8 +1,6 @@
 package io.rangeview.backup;
 
 import io.rangeview.backup.format.BackupException;
-import io.rangeview.backup.format.BackupFile;
-import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskResult;
 import io.rangeview.cluster.ClusterMetadata;
@@ -34,34 +32,32 @@ record RestorePhases(Driver driver) {
     private static final long BUILD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     CompletableFuture<?> runPhase() {
-        String name = Manifest.getFileName(driver.getOptions().backupName());
-        return driver.steps()
-                .awaitResult(driver.getStorage().readFile(getLocation(), name))
-                .thenCompose(
-                        file -> driver.steps().runOnWorker(() -> BackupFile.decodeJson(name, file, Manifest.class)))
-                .thenCompose(manifest -> {
-                    RestorePlan plan = new RestorePlan(manifest.schema(), driver.getOptions());
-                    return switch (driver.job().phase()) {
-                        case 0 -> verifyRanges(manifest, plan);
-                        case 1 -> loadRanges(manifest, plan);
-                        case 2 -> driver.steps().repeatStep(() -> publishTables(manifest, plan));
-                        default -> awaitViews(plan);
-                    };
-                });
+        return RestoreSource.readSource(driver).thenCompose(source -> {
+            RestorePlan plan = new RestorePlan(source.schema(), driver.getOptions());
+            return switch (driver.job().phase()) {
+                case 0 -> verifyRanges(source, plan);
+                case 1 -> loadRanges(source, plan);
+                case 2 -> driver.steps().repeatStep(() -> publishTables(source, plan));
+                default -> awaitViews(plan);
+            };
+        });
     }
 
-    private CompletableFuture<Boolean> verifyRanges(Manifest manifest, RestorePlan plan) {
+    private CompletableFuture<Boolean> verifyRanges(RestoreSource source, RestorePlan plan) {
+        if (!source.cuts().isEmpty() && !driver.job().specification().isDryRun()) {
+            // The request could not be checked against the schema of its time.
+            plan.checkConflicts(driver.getMetadata().schema());
+        }
         return runTasks(
-                        manifest,
+                        source,
                         range -> new Task.VerifyRange(
-                                getLocation(),
-                                plan.selectTables(manifest.ranges().get(range))))
+                                getLocation(), plan.selectTables(source.images().get(range)), source.findCut(range)))
                 .thenCompose(results -> driver.job().specification().isDryRun()
                         ? CompletableFuture.completedFuture(true)
                         : new RestoreDiskGuard(driver).checkSpace(results.values()));
     }
 
-    private CompletableFuture<Boolean> loadRanges(Manifest manifest, RestorePlan plan) {
+    private CompletableFuture<Boolean> loadRanges(RestoreSource source, RestorePlan plan) {
         return changeSchema(schema -> {
                     plan.checkConflicts(schema);
                     return plan.stageTables(schema, driver.job().id());
@@ -72,11 +68,12 @@ record RestorePhases(Driver driver) {
                     Map<Integer, Integer> tableIds =
                             RestorePlan.findStagedTableIds(schema, driver.job().id());
                     var load = runTasks(
-                            manifest,
+                            source,
                             range -> new Task.LoadRange(
                                     driver.job().id(),
                                     getLocation(),
-                                    plan.selectTables(manifest.ranges().get(range)),
+                                    plan.selectTables(source.images().get(range)),
+                                    source.findCut(range),
                                     tableIds,
                                     schema.version()));
                     return new RestoreDiskGuard(driver).monitorLoad(load.thenApply(_ -> true));
@@ -84,7 +81,7 @@ record RestorePhases(Driver driver) {
     }
 
     /** Yields whether a concurrent schema change requires another attempt. */
-    private CompletableFuture<Boolean> publishTables(Manifest manifest, RestorePlan plan) {
+    private CompletableFuture<Boolean> publishTables(RestoreSource source, RestorePlan plan) {
         return refreshMetadata().thenCompose(metadata -> {
             long oldVersion = metadata.schema().version();
             Schema schema = plan.publishTables(metadata.schema(), driver.job().id());
@@ -94,7 +91,7 @@ record RestorePhases(Driver driver) {
             var command = new MetadataCommand.PublishRestore(
                     driver.job().id(),
                     new MetadataCommand.UpdateSchema(oldVersion, schema),
-                    driver.getOptions().table() == null ? manifest.roles() : List.of());
+                    driver.getOptions().table() == null ? source.roles() : List.of());
             return driver.steps()
                     .awaitResult(driver.getDatabase().submitRoleCommand(command))
                     .thenCompose(result -> refreshMetadata().thenApply(newMetadata -> {
@@ -142,8 +139,8 @@ record RestorePhases(Driver driver) {
         return driver.steps().awaitResult(driver.getDatabase().changeSchema(change));
     }
 
-    private CompletableFuture<Map<Integer, TaskResult>> runTasks(Manifest manifest, IntFunction<Task> taskFactory) {
-        return new RangeTasks(driver, manifest.ranges().size(), _ -> driver.listReachableMembers(), taskFactory, true)
+    private CompletableFuture<Map<Integer, TaskResult>> runTasks(RestoreSource source, IntFunction<Task> taskFactory) {
+        return new RangeTasks(driver, source.images().size(), _ -> driver.listReachableMembers(), taskFactory, true)
                 .runTasks();
     }
 

@@ -54,7 +54,7 @@ public final class RestorePlan {
 
     /** Returns the part of {@code image} that the restore reads. */
     RangeImage selectTables(RangeImage image) {
-        return image.selectTables(sourceTables.stream().map(Table::id).collect(Collectors.toSet()));
+        return image.selectOrAddTables(sourceTables.stream().map(Table::id).collect(Collectors.toSet()));
     }
 
     /** Returns {@code schema} if it has the staged tables already. */

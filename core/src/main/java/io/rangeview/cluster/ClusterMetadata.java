@@ -174,6 +174,10 @@ public record ClusterMetadata(
         return findRanges(placement -> placement.areViewsHeldBy(nodeId));
     }
 
+    public @Nullable Job findArchiveJob() {
+        return findFirst(jobs, Job::isUnfinishedArchive);
+    }
+
     public boolean hasUnfinishedJob(JobKind kind) {
         return jobs.stream()
                 .anyMatch(job -> job.getKind() == kind && !job.state().isTerminal());

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import io.rangeview.backup.ArchiveWorker;
 import io.rangeview.backup.DriverWorker;
 import io.rangeview.backup.task.TaskChannel;
 import io.rangeview.backup.task.TaskEnvironment;
@@ -32,6 +33,9 @@ record JobWorkerFactory(
 
     JobWorker createWorker(Job job) {
         long nodeId = shard.getRuntime().nodeId();
+        if (job.getKind() == JobKind.ARCHIVE) {
+            return new ArchiveWorker(backupEnvironment, backupChannel, job.id());
+        }
         if (job.getKind().hasDriver()) {
             return new DriverWorker(backupEnvironment, backupChannel, job);
         }

@@ -166,10 +166,13 @@ final class NodeAssembler implements ViewReplicaControl {
         var backupEnvironment = new TaskEnvironment(
                 firstShard.getRuntime(),
                 new TimedStorage(environment.backupStorage(), firstShard.getRuntime()),
+                environment.scratchLocation(),
                 firstShard.getMaintenanceBudget(),
                 new MemoryQueue(sharedState.memory().getAccount(MemoryUse.BACKUP_READERS)),
                 environment.baseStore(),
                 environment.disk(),
+                faults,
+                metadataService,
                 database);
         var backupTasks = new TaskExecutor(
                 backupEnvironment,

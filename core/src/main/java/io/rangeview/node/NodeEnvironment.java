@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param transports one for each of {@code shards}
  * @param disk has both stores
+ * @param scratchLocation a location of {@code backupStorage} on that disk, which is empty at the start
  * @param isCompilerBusy whether the JIT compiler still has much to do; thread-safe
  */
 public record NodeEnvironment(
@@ -31,5 +32,6 @@ public record NodeEnvironment(
         DiskReservations disk,
         DurableFile metadataFile,
         BackupStorage backupStorage,
+        String scratchLocation,
         BooleanSupplier isCompilerBusy,
         NodeOptions options) {}

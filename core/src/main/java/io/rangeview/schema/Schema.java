@@ -45,6 +45,9 @@ public final class Schema {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     private final List<Removal> removals;
 
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    private final boolean isArchived;
+
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
     private final transient Map<String, Map<String, Table>> tablesByKeyspace = new HashMap<>();
@@ -54,7 +57,7 @@ public final class Schema {
 
     /** Creates a schema whose tables were never altered. */
     public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
-        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), false);
     }
 
     /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0, and the later maps also in that of 0.2.0. */
@@ -68,7 +71,8 @@ public final class Schema {
             @JsonProperty("type_versions") @Nullable Map<String, Long> typeVersions,
             @JsonProperty("drop_versions") @Nullable Map<Integer, Long> dropVersions,
             @JsonProperty("staleness_decreases") @Nullable Map<String, StalenessDecrease> stalenessDecreases,
-            @JsonProperty("removals") @Nullable List<Removal> removals) {
+            @JsonProperty("removals") @Nullable List<Removal> removals,
+            @JsonProperty("is_archived") boolean isArchived) {
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
@@ -77,6 +81,7 @@ public final class Schema {
         this.typeVersions = typeVersions == null ? Map.of() : Map.copyOf(typeVersions);
         this.dropVersions = dropVersions == null ? Map.of() : Map.copyOf(dropVersions);
         this.stalenessDecreases = stalenessDecreases == null ? Map.of() : Map.copyOf(stalenessDecreases);
+        this.isArchived = isArchived;
         this.removals = removals == null ? List.of() : List.copyOf(removals);
         listRetainedTables().forEach(table -> retainedTablesById.put(table.id(), table));
         this.views = tables.stream().filter(Table::isView).toList();
@@ -149,7 +154,30 @@ public final class Schema {
                 typeVersions,
                 dropVersions,
                 stalenessDecreases,
-                newRemovals);
+                newRemovals,
+                isArchived);
+    }
+
+    /** Returns whether the ranges log the changes of all tables for a continuous backup. */
+    public boolean isArchived() {
+        return isArchived;
+    }
+
+    /** Returns the next version with {@code newIsArchived}, or this schema if it has that value. */
+    public Schema withArchived(boolean newIsArchived) {
+        return newIsArchived == isArchived
+                ? this
+                : new Schema(
+                        version + 1,
+                        keyspaces,
+                        tables,
+                        nextTableId,
+                        planVersions,
+                        typeVersions,
+                        dropVersions,
+                        stalenessDecreases,
+                        removals,
+                        newIsArchived);
     }
 
     public @Nullable Table findTable(String keyspace, String name) {
@@ -276,7 +304,8 @@ public final class Schema {
                 computeTypeVersions(newKeyspaces),
                 computeDropVersions(newTables),
                 computeStalenessDecreases(newTables),
-                Removals.excludeTables(removals, newTableIds::contains));
+                Removals.excludeTables(removals, newTableIds::contains),
+                isArchived);
     }
 
     private boolean outdatesPlans(Table newTable) {
@@ -302,7 +331,8 @@ public final class Schema {
                 typeVersions,
                 dropVersions,
                 newDecreases,
-                removals);
+                removals,
+                isArchived);
     }
 
     /** Returns an equal schema that uses the instances of {@code other} for the tables that are equal in both. */
@@ -321,7 +351,8 @@ public final class Schema {
                 typeVersions,
                 dropVersions,
                 stalenessDecreases,
-                removals.equals(other.removals) ? other.removals : removals);
+                removals.equals(other.removals) ? other.removals : removals,
+                isArchived);
     }
 
     /** Returns the same content with a higher version and a higher next table id. */
@@ -335,7 +366,8 @@ public final class Schema {
                 typeVersions,
                 dropVersions,
                 stalenessDecreases,
-                removals);
+                removals,
+                isArchived);
     }
 
     @Override
@@ -347,6 +379,7 @@ public final class Schema {
                 && typeVersions.equals(schema.typeVersions)
                 && dropVersions.equals(schema.dropVersions)
                 && stalenessDecreases.equals(schema.stalenessDecreases)
+                && isArchived == schema.isArchived
                 && removals.equals(schema.removals)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);

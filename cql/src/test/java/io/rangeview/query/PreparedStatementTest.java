@@ -16,8 +16,10 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.Removals;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,8 @@ class PreparedStatementTest {
         var table = new WeakReference<>(fixture.getTable("dropped"));
 
         fixture.executeQuery("DROP TABLE dropped");
+        fixture.waitForResult(fixture.database.changeSchema(schema -> Removals.releaseTables(
+                schema, Set.of(schema.listRetainedTables().getLast().id()))));
         fixture.executeQuery("CREATE TABLE replacement (id int PRIMARY KEY)");
         System.gc();
 

@@ -77,6 +77,10 @@ public final class AdminClient {
         return sendRequest("POST", "/v1/undrop/release", request, UndropResponse.class);
     }
 
+    public BackupList listBackups(String location) {
+        return sendRequest("POST", "/v1/backup/list", BackupRequest.ofLocation(location), BackupList.class);
+    }
+
     public JobStatus startRestore(BackupRequest request) {
         return sendRequest("POST", "/v1/restore", request, JobStatus.class);
     }

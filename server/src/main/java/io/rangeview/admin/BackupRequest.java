@@ -1,9 +1,10 @@
 package io.rangeview.admin;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a backup or a restore. A backup takes only {@code location}.
+ * Starts a backup or a restore. A backup takes only {@code location}, {@code continuous} and {@code keepSeconds}.
  *
  * @param location an absolute directory that all nodes share, or {@code s3://BUCKET/PREFIX}
  * @param backup the name of the backup to restore; null means the newest
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param targetTable the name that {@code table} gets; null keeps its name
  * @param skipViews restore no view
  * @param verifyOnly only check the files of the backup
+ * @param at the ISO 8601 time to restore, instead of a backup
+ * @param continuous also archive all later changes
+ * @param keepSeconds delete the backups that no restore within this period needs; 0 deletes none
  */
 public record BackupRequest(
         @Nullable String location,
@@ -18,7 +22,29 @@ public record BackupRequest(
         @Nullable String table,
         @Nullable String targetTable,
         boolean skipViews,
-        boolean verifyOnly) {
+        boolean verifyOnly,
+        @Nullable String at,
+        boolean continuous,
+        long keepSeconds) {
+    /** Creates the request for a restore of a backup without its archive. */
+    public BackupRequest(
+            @Nullable String location,
+            @Nullable String backup,
+            @Nullable String table,
+            @Nullable String targetTable,
+            boolean skipViews,
+            boolean verifyOnly) {
+        this(location, backup, table, targetTable, skipViews, verifyOnly, null, false, 0);
+    }
+
+    public static BackupRequest createForBackup(@Nullable String location, boolean isContinuous, long keepSeconds) {
+        return new BackupRequest(location, null, null, null, false, false, null, isContinuous, keepSeconds);
+    }
+
+    public BackupRequest withTime(Instant time) {
+        return new BackupRequest(
+                location, backup, table, targetTable, skipViews, verifyOnly, time.toString(), continuous, keepSeconds);
+    }
 
     /** Returns the request for a backup, or for a restore of the whole newest backup. */
     public static BackupRequest ofLocation(@Nullable String location) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param waits what the ranges and the metadata group without a leader wait for
  * @param exclusions the voters that groups currently continue without
  * @param retainedTables what {@code undrop} can bring back, oldest first
+ * @param backup null from a release up to 0.3.0
  */
 public record ClusterStatus(
         boolean healthy,
@@ -36,7 +37,8 @@ public record ClusterStatus(
         boolean balanced,
         List<String> hints,
         Replication replication,
-        List<RetainedTable> retainedTables) {
+        List<RetainedTable> retainedTables,
+        @Nullable BackupStatus backup) {
     public ClusterStatus {
         // A node of release 0.1.0 sends none.
         hints = Objects.requireNonNullElse(hints, List.of());

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job, with its progress summed over all nodes.
  *
- * @param kind {@code BUILD}, {@code REBUILD}, {@code REPAIR}, {@code BACKUP} or {@code RESTORE}
+ * @param kind {@code BUILD}, {@code REBUILD}, {@code REPAIR}, {@code BACKUP}, {@code RESTORE} or {@code ARCHIVE}
  * @param view {@code keyspace.view}, or null for all views
  * @param state {@code QUEUED}, {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
  * @param phase from 0 to {@code phaseCount - 1}
@@ -45,6 +45,11 @@ public record JobStatus(
 
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");
+    }
+
+    /** Returns whether the job runs until it is cancelled. */
+    public boolean isContinuous() {
+        return kind.equals("ARCHIVE");
     }
 
     public boolean hasCompletedFullRepair() {

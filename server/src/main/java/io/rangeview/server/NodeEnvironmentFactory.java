@@ -69,6 +69,7 @@ final class NodeEnvironmentFactory {
                 disk,
                 new ChecksummedFile(directory.getMetadataFile()),
                 new LocationStorage(System.getenv()),
+                directory.clearScratchDirectory().toString(),
                 CompilerMonitor.createForProcess()::isBusy,
                 createNodeOptions());
     }

@@ -289,7 +289,7 @@ public final class ChaosCluster implements AutoCloseable {
                 .findFirst()
                 .map(range -> "range " + range.range() + " is moving to " + range.moveTarget())
                 .or(() -> status.jobs().stream()
-                        .filter(job -> !job.hasEnded())
+                        .filter(job -> !job.hasEnded() && !job.isContinuous())
                         .findFirst()
                         .map(JobReports::describeProgress));
     }

@@ -78,6 +78,11 @@ public final class ChaosCommand extends BaseCommand {
     @Option(names = "--large-cells", paramLabel = "MODE", description = "copy or reference (default: copy).")
     LargeCellMode largeCells = LargeCellMode.COPY;
 
+    @Option(
+            names = "--archive",
+            description = "Run a continuous backup, and check restores of random times at the end.")
+    boolean isArchived;
+
     @Option(names = "--rows", paramLabel = "N", description = "Shipments to load (default: ${DEFAULT-VALUE}).")
     int rowCount = 20_000;
 
@@ -153,6 +158,7 @@ public final class ChaosCommand extends BaseCommand {
                 rowCount,
                 writesPerSecond,
                 checksChangeStream,
+                isArchived,
                 new TreeMap<>(nodeSettings));
         checkOptionRange("--rounds", options.roundCount(), 1, 100_000);
         parseOptions(options::createClusterSettings);

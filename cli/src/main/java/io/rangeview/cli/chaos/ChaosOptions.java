@@ -30,6 +30,7 @@ public record ChaosOptions(
         int rowCount,
         int writesPerSecond,
         boolean checksChangeStream,
+        boolean isArchived,
         SortedMap<String, String> nodeSettings) {
     /** Returns the faults of a run that names none. A lost node needs a spare node for its share. */
     public static List<Fault> listDefaultFaults(int nodeCount, ReplicaLayout layout) {
@@ -68,6 +69,9 @@ public record ChaosOptions(
         }
         if (!activities.equals(List.of(Activity.values()))) {
             command.append(" --during ").append(formatConstants(activities));
+        }
+        if (isArchived) {
+            command.append(" --archive");
         }
         if (checksChangeStream) {
             command.append(" --change-stream");

@@ -2,9 +2,11 @@ package io.rangeview.cli.chaos;
 
 import io.rangeview.bench.history.KeyDistribution;
 import io.rangeview.bench.history.LargeCellMode;
+import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadException;
 import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.history.WriteRecord;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
 import io.rangeview.bench.workload.ConnectionOptions;
@@ -78,7 +80,8 @@ public final class ChaosRun {
                 true,
                 options.largeCells(),
                 KeyDistribution.RECENT);
-        try (Workload workload = NiloWorkload.connect(connection, workloadOptions);
+        var record = new WriteRecord(new ShipmentModel(workloadOptions));
+        try (Workload workload = NiloWorkload.connect(connection, workloadOptions, record, 0);
                 StreamCheck streamCheck = options.checksChangeStream()
                         ? new StreamCheck(cluster.getNodes().stream()
                                 .map(LocalNode::getCqlAddress)
@@ -89,11 +92,18 @@ public final class ChaosRun {
             Runtime.getRuntime().addShutdownHook(new Thread(workload::close, "chaos-history"));
             var timeline = new Timeline(workload::recordNote, output);
             timeline.recordEvent(options.formatCommand());
-            try {
+            try (var archiveCheck =
+                    new ArchiveCheck(cluster, directory.resolve("archive"), record, timeline, options.seed())) {
                 loadRows(workload, streamCheck);
+                if (options.isArchived()) {
+                    archiveCheck.startArchive();
+                }
                 runRounds(cluster, workload, timeline);
                 if (streamCheck != null) {
                     streamCheck.checkTable(timeline);
+                }
+                if (options.isArchived() && workload.getViolations().totalCount() == 0) {
+                    archiveCheck.checkRestores(connection, workloadOptions);
                 }
                 timeline.recordFinish();
                 return workload.getViolations().totalCount() == 0

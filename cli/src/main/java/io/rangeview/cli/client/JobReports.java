@@ -55,6 +55,9 @@ public final class JobReports {
     }
 
     private static String formatUnits(JobStatus job) {
+        if (job.isContinuous()) {
+            return Quantities.formatBytes(job.scannedBytes()) + " to " + job.location();
+        }
         String phase = job.phaseCount() > 1 ? "phase " + (job.phase() + 1) + " of " + job.phaseCount() + ", " : "";
         return phase + job.completedUnitCount() + " of " + job.totalUnitCount() + " units";
     }

@@ -1,14 +1,21 @@
 package io.rangeview.cli.operations;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.ConnectionArguments;
+import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.console.Quantities;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -16,6 +23,8 @@ import picocli.CommandLine.Option;
 
 /** What {@code backup} and {@code restore} share: each starts a job in the cluster, waits, and reports what it copied. */
 abstract class BackupJobCommand extends BaseCommand {
+    private static final Duration MAX_ARCHIVE_LAG = Duration.ofMinutes(1);
+
     @Option(names = "--json", description = "Print the result as JSON.")
     boolean isJson;
 
@@ -33,9 +42,10 @@ abstract class BackupJobCommand extends BaseCommand {
             @Nullable String failure) {}
 
     @Override
-    public final Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         checkOptions();
         ClusterClient client = connection.createClusterClient();
+        prepareJob(client);
         JobStatus startedJob = startJob(client.connectToLiveNode());
         getErrorOutput().println("Started job " + startedJob.id() + "; it continues if this command is interrupted.");
         JobStatus job = client.waitUntilJobEnds(startedJob);
@@ -63,6 +73,22 @@ abstract class BackupJobCommand extends BaseCommand {
     }
 
     void checkOptions() {}
+
+    void prepareJob(ClusterClient client) throws InterruptedException {}
+
+    /** Waits until the cluster's archive at {@code location} covers {@code time}, unless there is none or it is over a minute behind. */
+    static void waitUntilArchived(ClusterClient client, String location, Instant time) throws InterruptedException {
+        client.waitForStatus(
+                "the archive reaches " + time,
+                Poller.NO_TIMEOUT,
+                status -> Optional.ofNullable(status.backup())
+                        .map(BackupStatus::archive)
+                        .filter(archive -> archive.location().equals(location.replaceFirst("/$", ""))
+                                && Instant.ofEpochMilli(archive.endTimeMillis()).isBefore(time))
+                        .filter(_ -> Instant.now().isBefore(time.plus(MAX_ARCHIVE_LAG)))
+                        .map(archive ->
+                                requireNonNullElse(archive.problem(), "waiting until the archive reaches " + time)));
+    }
 
     abstract JobStatus startJob(AdminClient client);
 

@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "jobs",
         description = {
-            "List, watch, pause, resume or cancel builds, rebuilds and repairs.",
+            "List, watch, pause, resume or cancel builds, repairs, backups and restores.",
             "Jobs live in the cluster and outlast the command that started them. The default action is list."
         })
 public final class JobsCommand extends BaseCommand {
@@ -56,7 +56,7 @@ public final class JobsCommand extends BaseCommand {
         List<JobStatus> jobs = jobId != null
                 ? List.of(client.connectToLiveNode().getJob(jobId))
                 : client.connectToLiveNode().listJobs().stream()
-                        .filter(job -> !job.hasEnded())
+                        .filter(job -> !job.hasEnded() && !job.isContinuous())
                         .toList();
         if (jobs.isEmpty()) {
             getErrorOutput().println("No unfinished jobs.");

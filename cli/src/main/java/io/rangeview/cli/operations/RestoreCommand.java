@@ -3,7 +3,11 @@ package io.rangeview.cli.operations;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.BackupRequest;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.QualifiedName;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +24,13 @@ public final class RestoreCommand extends BackupJobCommand {
     @Option(names = "--backup", paramLabel = "NAME", description = "The backup to restore (default: the newest).")
     @Nullable
     String backupName;
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "Restore the state at this time, such as 2027-01-08T14:30:00Z.")
+    @Nullable
+    Instant time;
 
     @Option(names = "--table", paramLabel = "KS.T", description = "Restore one table (default: all, and the roles).")
     @Nullable
@@ -40,16 +51,42 @@ public final class RestoreCommand extends BackupJobCommand {
         if (targetTable != null && table == null) {
             throw createUsageError("--as needs --table");
         }
+        if (time != null && backupName != null) {
+            throw createUsageError("give either --at or --backup");
+        }
+    }
+
+    @Override
+    void prepareJob(ClusterClient client) throws InterruptedException {
+        if (time != null && time.isBefore(Instant.now())) {
+            waitUntilArchived(client, resolveLocation(location), time);
+        }
     }
 
     @Override
     JobStatus startJob(AdminClient client) {
-        return client.startRestore(new BackupRequest(
+        var request = new BackupRequest(
                 resolveLocation(location),
                 backupName,
                 table == null ? null : table.toString(),
                 targetTable == null ? null : targetTable.toString(),
                 skipsViews,
-                isVerifyOnly));
+                isVerifyOnly);
+        return client.startRestore(time == null ? request : request.withTime(time));
+    }
+
+    /** Also accepts the output of {@code date --rfc-3339} and {@code date -Ins}. */
+    public static Instant parseTime(String text) {
+        try {
+            return ZonedDateTime.parse(text.strip()
+                            .replace(' ', 'T')
+                            .replace(',', '.')
+                            .replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2"))
+                    .toInstant();
+        } catch (DateTimeParseException exception) {
+            throw new IllegalArgumentException(
+                    "expected an ISO 8601 time with Z or an offset, such as 2027-01-08T14:30:00Z, got '" + text + "'",
+                    exception);
+        }
     }
 }

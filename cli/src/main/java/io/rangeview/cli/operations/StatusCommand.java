@@ -1,5 +1,6 @@
 package io.rangeview.cli.operations;
 
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
@@ -108,6 +109,7 @@ public final class StatusCommand extends BaseCommand {
         if (!status.ranges().isEmpty()) {
             getOutput().println(ReplicationCommand.describeReplication(status.replication()));
         }
+        Optional.ofNullable(status.backup()).ifPresent(this::printBackupStatus);
         printProblems(status.problems());
         printProblems(describeRebalance(status).stream().toList());
         printProblems(status.hints().stream().map(hint -> "hint: " + hint).toList());
@@ -130,13 +132,36 @@ public final class StatusCommand extends BaseCommand {
         printPartitions(status.partitions());
     }
 
+    private void printBackupStatus(BackupStatus backup) {
+        if (backup.lastBackupEndTimeMillis() != 0) {
+            getOutput()
+                    .printf(
+                            "The last backup ended at %s, %d minutes ago.%n",
+                            formatTime(backup.lastBackupEndTimeMillis()),
+                            Duration.ofMillis(backup.lastBackupAgeMillis()).toMinutes());
+        }
+        BackupStatus.Archive archive = backup.archive();
+        if (archive != null && archive.endTimeMillis() != 0) {
+            getOutput()
+                    .printf(
+                            "The archive at %s reaches %s, a lag of %d s.%n",
+                            archive.location(),
+                            formatTime(archive.endTimeMillis()),
+                            Duration.ofMillis(archive.lagMillis()).toSeconds());
+        }
+    }
+
+    private static String formatTime(long timeMillis) {
+        return Instant.ofEpochMilli(timeMillis).truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+
     private void printRetainedTables(List<ClusterStatus.RetainedTable> retainedTables) {
         if (!retainedTables.isEmpty()) {
             var table = new TextTable("retained for undrop", "removed by", "at", "disk");
             retainedTables.forEach(retained -> table.addRow(
                     retained.name(),
                     retained.cause().replace('_', ' '),
-                    Instant.ofEpochMilli(retained.removalTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
+                    formatTime(retained.removalTimeMillis()),
                     Quantities.formatBytes(retained.diskBytes())));
             printSection(table);
         }

@@ -45,6 +45,7 @@ class RoundTest {
                 1_000,
                 100,
                 false,
+                false,
                 new TreeMap<>()));
     }
 }

@@ -32,7 +32,8 @@ final class LostRangePlanTest {
             true,
             List.of(),
             new ClusterStatus.Replication(3, 0, 0, 0),
-            List.of());
+            List.of(),
+            null);
 
     @Test
     void refusalNamesTheOptionsThatGiveUpTheRange() {

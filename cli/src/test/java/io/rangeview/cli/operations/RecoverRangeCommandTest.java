@@ -37,7 +37,8 @@ class RecoverRangeCommandTest {
                 true,
                 List.of(),
                 new ClusterStatus.Replication(3, 0, 0, 0),
-                List.of());
+                List.of(),
+                null);
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 2)))
                 .containsExactly(
@@ -65,7 +66,8 @@ class RecoverRangeCommandTest {
                 true,
                 List.of(),
                 new ClusterStatus.Replication(3, 0, 0, 0),
-                List.of());
+                List.of(),
+                null);
         var interval = new RangeInterval(0, 0);
 
         assertThat(RecoverRangeCommand.planForcedRecoveries(status, interval, "b"))

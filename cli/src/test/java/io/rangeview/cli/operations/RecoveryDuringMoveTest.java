@@ -34,7 +34,8 @@ final class RecoveryDuringMoveTest {
                 true,
                 List.of(),
                 new ClusterStatus.Replication(3, 0, 0, 0),
-                List.of());
+                List.of(),
+                null);
 
         assertThat(RecoverRangeCommand.planRecoveries(status, new RangeInterval(0, 0)))
                 .extracting(Recovery::survivorAddress)

@@ -20,7 +20,10 @@ public final class BackupException extends RuntimeException {
         /** The location did not answer. That took long, so the step is repeated less often. */
         STORAGE_TIMEOUT,
         /** The backup is damaged or conflicts with the cluster. The job fails. */
-        INVALID
+        INVALID,
+
+        /** The replica lacks changes that the archive needs next. Another replica may have them. */
+        GAP
     }
 
     public BackupException(Kind kind, String message) {

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  */
 public final class BackupFile {
     private static final int MAGIC_NUMBER = 0x5256_424B;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private BackupFile() {}

@@ -16,4 +16,7 @@ public interface BackupStorage {
 
     /** Returns the size of each file in {@code directory} by its name, which is empty if the directory does not exist. */
     CompletableFuture<Map<String, Long>> listFiles(String location, String directory);
+
+    /** Succeeds if the file does not exist. */
+    CompletableFuture<Void> deleteFile(String location, String name);
 }

@@ -37,6 +37,7 @@ public final class LayerMerger {
     private final RangeImage image;
     private final NavigableSet<Integer> tableIds;
     private final @Nullable Set<String> listedFileNames;
+    private final boolean isIncrement;
     private final Map<Integer, Long> tableDigests = new HashMap<>();
 
     /** Newest layer first. */
@@ -136,20 +137,26 @@ public final class LayerMerger {
         }
     }
 
-    private LayerMerger(RangeImage image, @Nullable Set<String> listedFileNames) {
+    private LayerMerger(RangeImage image, @Nullable Set<String> listedFileNames, boolean isIncrement) {
         this.image = image;
+        this.isIncrement = isIncrement;
         this.tableIds = new TreeSet<>(image.tableDigests().keySet());
         this.listedFileNames = listedFileNames;
         this.cursors = image.layers().reversed().stream().map(Cursor::new).toList();
     }
 
     public static LayerMerger createForRows(RangeImage image) {
-        return new LayerMerger(image, null);
+        return new LayerMerger(image, null, false);
+    }
+
+    /** Returns a merger of layers that follow others. It keeps deleted rows, lets rows lack large cells, and checks no digest. */
+    public static LayerMerger createForIncrement(RangeImage image) {
+        return new LayerMerger(image, null, true);
     }
 
     /** Returns a merger whose rows may lack their large cells. It prefers the record files among {@code listedFileNames}. */
     public static LayerMerger createForRecords(RangeImage image, Set<String> listedFileNames) {
-        return new LayerMerger(image, listedFileNames);
+        return new LayerMerger(image, listedFileNames, false);
     }
 
     /** Estimates the heap that a task needs to read {@code image}, from the listing of its directory. */
@@ -175,6 +182,10 @@ public final class LayerMerger {
         requireNonNull(findEmptyCursor()).addFile(file);
     }
 
+    public RangeImage getImage() {
+        return image;
+    }
+
     public boolean isFinished() {
         return cursors.stream().allMatch(cursor -> cursor.row == null && !cursor.needsFile());
     }
@@ -192,14 +203,17 @@ public final class LayerMerger {
                 break;
             }
             RowMutation row = mergeVersions();
-            if (row != null && row.record() != null) {
+            if (row != null && isIncrement) {
+                rows.add(row);
+                byteCount += row.getByteCount();
+            } else if (row != null && row.record() != null) {
                 tableDigests.merge(RowKeys.getTableId(row.key()), Hashes.hashRow(row.key(), row.record()), Long::sum);
                 RestoredRows.checkRow(row);
                 rows.add(row);
                 byteCount += row.getByteCount();
             }
         }
-        if (isFinished()) {
+        if (isFinished() && !isIncrement) {
             checkDigests();
         }
         return rows;
@@ -246,7 +260,7 @@ public final class LayerMerger {
             }
             mergingCursors.remove().readRow();
         }
-        RowMutation row = requireNonNull(mergedRow).createMutation();
+        RowMutation row = requireNonNull(mergedRow).createMutation(isIncrement);
         mergedRow = null;
         return row;
     }

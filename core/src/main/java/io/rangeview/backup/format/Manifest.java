@@ -15,8 +15,9 @@ import java.util.regex.Pattern;
  * its start time, so that no clock decides which is the newest.
  *
  * @param ranges by range index
+ * @param timeMicros the cluster time by which all snapshots were open, or 0 in formats 1 and 2
  */
-public record Manifest(Schema schema, List<Role> roles, List<RangeImage> ranges) {
+public record Manifest(Schema schema, List<Role> roles, List<RangeImage> ranges, long timeMicros) {
     public static final String DIRECTORY = "backups";
 
     private static final String SUFFIX = ".manifest";
@@ -36,6 +37,11 @@ public record Manifest(Schema schema, List<Role> roles, List<RangeImage> ranges)
                 .map(name -> name.substring(DIRECTORY.length() + 1, name.length() - SUFFIX.length()))
                 .sorted()
                 .toList();
+    }
+
+    /** Returns the time at which the backup was requested. */
+    public static Instant parseStartTime(String backupName) {
+        return TIME_FORMAT.parse(backupName.substring(NUMBER_LENGTH + 1), Instant::from);
     }
 
     /** Returns the name of the backup that follows {@code backupNames}. */

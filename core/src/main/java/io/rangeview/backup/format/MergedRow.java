@@ -38,8 +38,8 @@ final class MergedRow {
     }
 
     /** @throws BackupException if a large cell is missing */
-    RowMutation createMutation() {
-        if (!isComplete()) {
+    RowMutation createMutation(boolean mayLackLargeCells) {
+        if (!isComplete() && !mayLackLargeCells) {
             throw BackupException.createInvalid(
                     "the backup is damaged: it lacks a large cell of table " + RowKeys.getTableId(newest.key()));
         }

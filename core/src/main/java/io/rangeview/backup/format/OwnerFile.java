@@ -34,6 +34,11 @@ public record OwnerFile(UUID clusterId) {
         });
     }
 
+    /** Writes the file {@code name}, and fails unless this file is beside it. So nothing counts that went into an unmounted directory. */
+    public CompletableFuture<?> writeFile(BackupStorage storage, String location, String name, byte[] content) {
+        return storage.writeFile(location, name, content).thenCompose(_ -> storage.readFile(location, getFileName()));
+    }
+
     private CompletableFuture<Map<String, Long>> listOwnFiles(BackupStorage storage, String location) {
         return storage.listFiles(location, Manifest.DIRECTORY).thenApply(sizesByName -> {
             for (String name : sizesByName.keySet()) {

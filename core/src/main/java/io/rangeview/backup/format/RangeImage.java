@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The rows of one base range at one index of its log. The latest image of each range is also stored by itself, as the
@@ -37,7 +38,19 @@ public record RangeImage(
     public RangeImage selectTables(Collection<Integer> tableIds) {
         Map<Integer, Long> digests = new TreeMap<>(tableDigests);
         digests.keySet().retainAll(tableIds);
-        return new RangeImage(epoch, index, chain, schemaVersion, digests, pendingDeletes, layers, isChecked);
+        return withContent(digests, pendingDeletes, layers);
+    }
+
+    /** As {@link #selectTables}, and a table that the image lacks is empty. */
+    public RangeImage selectOrAddTables(Collection<Integer> tableIds) {
+        return withContent(
+                tableIds.stream().collect(Collectors.toMap(id -> id, id -> tableDigests.getOrDefault(id, 0L))),
+                pendingDeletes,
+                layers);
+    }
+
+    public RangeImage withContent(Map<Integer, Long> newDigests, byte[] newPendingDeletes, List<Layer> newLayers) {
+        return new RangeImage(epoch, index, chain, schemaVersion, newDigests, newPendingDeletes, newLayers, isChecked);
     }
 
     /** Returns whether the listing of the range's directory has every file. */

@@ -22,6 +22,10 @@ final class ImageReader {
         this.merger = merger;
     }
 
+    byte[] getPendingDeletes() {
+        return merger.getImage().pendingDeletes();
+    }
+
     boolean hasMoreRows() {
         return !merger.isFinished();
     }
@@ -43,7 +47,9 @@ final class ImageReader {
         if (name == null) {
             return steps.runOnWorker(() -> merger.mergeRows(CHUNK_BYTES));
         }
-        return steps.awaitResult(environment.storage().readFile(location, name))
+        return steps.awaitResult(environment
+                        .storage()
+                        .readFile(RowSorter.isScratchFile(name) ? environment.scratchLocation() : location, name))
                 .thenCompose(file -> steps.runOnWorker(() -> {
                     merger.addFile(file);
                     return merger.mergeRows(CHUNK_BYTES);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Layer;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class LayerWriter {
     private final String location;
     private final Consumer<String> driftListener;
     private Layer layer;
+    private boolean isScratch;
     private CompletableFuture<?> previousWrite = completedFuture(true);
 
     private record Chunk(Map<String, byte[]> filesByName, Layer extendedLayer, boolean hasMoreRows) {}
@@ -45,6 +47,13 @@ final class LayerWriter {
         this.layer = Layer.createEmpty(directory + "/" + layerId);
     }
 
+    /** Returns a writer to the node's own disk, which writes no record files and fails at the disk's reserve. */
+    static LayerWriter createForScratch(TaskEnvironment environment, Steps steps, String directory) {
+        LayerWriter writer = new LayerWriter(environment, steps, environment.scratchLocation(), directory, _ -> {});
+        writer.isScratch = true;
+        return writer;
+    }
+
     CompletableFuture<Layer> writeLayer(RowSource source) {
         return steps.repeatStep(() -> copyChunk(source))
                 .thenCompose(_ -> previousWrite)
@@ -52,6 +61,10 @@ final class LayerWriter {
     }
 
     private CompletableFuture<Boolean> copyChunk(RowSource source) {
+        if (isScratch && !environment.disk().hasSpace(DiskPriority.BULK)) {
+            throw BackupException.createInvalid(
+                    "the sorted changes do not fit: the free disk space fell below the reserve");
+        }
         return source.fetchInput()
                 .thenCompose(_ -> steps.runOnWorker(() -> CheckedRead.run(() -> encodeChunk(source))))
                 .thenCombine(previousWrite, (read, _) -> {
@@ -78,9 +91,12 @@ final class LayerWriter {
         List<RowMutation> records = rows.stream()
                 .map(row -> new RowMutation(row.key(), row.record(), List.of(), List.of()))
                 .toList();
-        if (MIN_RECORD_FILE_RATIO
-                        * records.stream().mapToLong(RowMutation::getByteCount).sum()
-                <= file.length) {
+        if (!isScratch
+                && MIN_RECORD_FILE_RATIO
+                                * records.stream()
+                                        .mapToLong(RowMutation::getByteCount)
+                                        .sum()
+                        <= file.length) {
             String recordFileName = layer.getRecordFileName(layer.fileCount());
             filesByName.put(recordFileName, Layer.encodeFile(recordFileName, records));
         }

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Calls this node's base replicas from shard 0. A future fails if its replica does not serve or is not confirmed. */
@@ -30,6 +31,9 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
 
     /** The oldest batch in a batch log, which was logged at {@code index}. */
     record UnfinishedBatch(long index) implements BatchLogState {}
+
+    /** A replica's applied {@code index}, and the earliest time of the transaction parts that it has stored and not applied there. */
+    record ReplicaPosition(BaseReplica replica, int epoch, long index, long minPartMicros) {}
 
     /** A store snapshot that was opened while {@code replica} served. */
     record ReplicaSnapshot(BaseReplica replica, StoreSnapshot snapshot) {}
@@ -53,11 +57,37 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
     CompletableFuture<ReplicaSnapshot> openSnapshot(int range) {
         return this.<BaseReplica>callFreshReplica(range, (replica, done) -> done.accept(replica))
                 .thenCompose(this::refuseIfDamaged)
-                .thenCompose(replica -> new Steps(runtime)
-                        .runOnWorker(
-                                runtime.foregroundWorkers(),
-                                () -> new ReplicaSnapshot(
-                                        replica, replica.getStore().openSnapshot())));
+                .thenCompose(this::openSnapshot);
+    }
+
+    CompletableFuture<ReplicaSnapshot> openSnapshot(BaseReplica replica) {
+        return new Steps(runtime)
+                .runOnWorker(
+                        runtime.foregroundWorkers(),
+                        () -> new ReplicaSnapshot(replica, replica.getStore().openSnapshot()));
+    }
+
+    /** Describes the replica at an index after every acknowledged write. */
+    CompletableFuture<ReplicaPosition> readPosition(int range) {
+        return callFreshReplica(
+                range,
+                (replica, done) -> done.accept(new ReplicaPosition(
+                        replica,
+                        replica.getEpoch(),
+                        replica.getAppliedIndex(),
+                        replica.getIntents().findMinPartMicros())));
+    }
+
+    /** Runs {@code reader} on a worker, and fails if {@code replica} has closed by its end. */
+    <T> CompletableFuture<T> readSnapshot(BaseReplica replica, Function<StoreReader, T> reader) {
+        return openSnapshot(replica)
+                .thenCompose(opened -> new Steps(runtime).runOnWorker(() -> {
+                    try (StoreSnapshot snapshot = opened.snapshot()) {
+                        return reader.apply(snapshot);
+                    }
+                }))
+                .thenCompose(result ->
+                        callShard(replica.getRange(), (_, done) -> done.accept(replica.isClosed() ? null : result)));
     }
 
     /** Returns a scan of the snapshot, once another replica has confirmed the delta chain at its index. */

@@ -3,7 +3,6 @@ package io.rangeview.backup.task;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.format.BackupException;
-import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
@@ -44,12 +43,12 @@ final class RangeLoad {
 
     private record Entry(int range, EncodedWrite write, int rowCount) {}
 
-    RangeLoad(TaskEnvironment environment, Steps steps, Task.LoadRange task) {
+    RangeLoad(TaskEnvironment environment, Steps steps, Task.LoadRange task, ImageReader reader) {
         this.environment = environment;
         this.steps = steps;
         this.task = task;
         this.layout = environment.database().getMetadata().getLayout();
-        this.reader = new ImageReader(environment, steps, task.location(), LayerMerger.createForRows(task.image()));
+        this.reader = reader;
     }
 
     CompletableFuture<TaskResult> loadRange() {
@@ -101,7 +100,7 @@ final class RangeLoad {
             byte[] firstKey = rows.get(start).key();
             int stagedTableId = Objects.requireNonNull(task.stagedTableIds().get(RowKeys.getTableId(firstKey)));
             var content = RestoredRows.createWithCoveringDeletes(
-                    stagedTableId, rows.subList(start, end), task.image().pendingDeletes());
+                    stagedTableId, rows.subList(start, end), reader.getPendingDeletes());
             var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
             entries.add(new Entry(getRange(firstKey), write, end - start));
             start = end;

@@ -5,9 +5,12 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Composes the asynchronous steps of one cancellable piece of work. Every returned future completes on the shard's loop. */
@@ -61,6 +64,19 @@ public final class Steps {
         CompletableFuture<Boolean> end = new CompletableFuture<>();
         runNextStep(step, end);
         return end;
+    }
+
+    /** Runs {@code step} for each of {@code elements}, {@code parallelism} at a time. */
+    public <T> CompletableFuture<Boolean> runForEach(
+            List<T> elements, int parallelism, Function<T, CompletableFuture<?>> step) {
+        Iterator<List<T>> batches = elements.stream()
+                .gather(Gatherers.windowFixed(parallelism))
+                .toList()
+                .iterator();
+        return repeatStep(() -> batches.hasNext()
+                ? CompletableFuture.allOf(batches.next().stream().map(step).toArray(CompletableFuture<?>[]::new))
+                        .thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
     }
 
     /** Returns the results in order, once every future has completed. */

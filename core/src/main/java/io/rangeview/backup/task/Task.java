@@ -1,24 +1,34 @@
 package io.rangeview.backup.task;
 
+import io.rangeview.backup.format.ArchiveCursor;
+import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a driver asks of one node. Repeating a task, on the same node or another, does no harm. */
 public sealed interface Task {
     /** Brings the range's image at {@code location} up to the cut's snapshot, or near a new one if {@code cutId} is 0. */
     record CopyRange(String location, int range, long cutId) implements Task {}
 
-    /** Reads all files of {@code image}, checks them, and measures their rows. */
-    record VerifyRange(String location, RangeImage image) implements Task {}
+    /** Reads all files of {@code image} and {@code cut}, checks them, and measures their rows. */
+    record VerifyRange(
+            String location, RangeImage image, @Nullable RangeCut cut) implements Task {}
 
     /**
-     * Writes the rows of {@code image} to their ranges in this cluster.
+     * Writes the rows of {@code image}, with the changes of {@code cut}, to their ranges in this cluster.
      *
      * @param stagedTableIds by the id that each table has in the backup
      */
     record LoadRange(
-            long jobId, String location, RangeImage image, Map<Integer, Integer> stagedTableIds, long schemaVersion)
+            long jobId,
+            String location,
+            RangeImage image,
+            @Nullable RangeCut cut,
+            Map<Integer, Integer> stagedTableIds,
+            long schemaVersion)
             implements Task {}
 
     /** Fails unless the node's disk keeps its reserve with {@code rowBytes} more. */
@@ -44,4 +54,20 @@ public sealed interface Task {
 
     /** Lets logged batches continue. */
     record ReleaseBatches(long cutId) implements Task {}
+
+    /**
+     * Copies the images of {@code range} after {@code cursor} to {@code directory}, up to an index after every acknowledged write.
+     *
+     * @param isCursorChecked whether this driver has got {@code cursor} from the range, so that an equal index proves equal rows
+     */
+    record ArchiveRange(String location, String directory, int range, ArchiveCursor cursor, boolean isCursorChecked)
+            implements Task {}
+
+    /** Returns a lower bound of the times of the transactions that have prepared a part in {@code range}, and not applied it by {@code cursor}. */
+    record FindUnarchivedParts(int range, ArchiveCursor cursor) implements Task {}
+
+    /** Selects the entries up to {@code timeMicros}, the parts of the transactions up to {@code transactionMicros}, and what those follow. */
+    record FindCut(
+            String location, String directory, ArchiveSegment lastSegment, long timeMicros, long transactionMicros)
+            implements Task {}
 }

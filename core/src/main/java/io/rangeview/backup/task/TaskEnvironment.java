@@ -1,6 +1,7 @@
 package io.rangeview.backup.task;
 
 import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.cluster.MetadataService;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
@@ -8,16 +9,20 @@ import io.rangeview.flow.MemoryQueue;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.table.FaultInjector;
 import java.util.concurrent.CompletableFuture;
 
 /** What backup and restore use of their node. They run on shard 0. */
 public record TaskEnvironment(
         ShardRuntime runtime,
         BackupStorage storage,
+        String scratchLocation,
         MaintenanceBudget budget,
         MemoryQueue memory,
         Store baseStore,
         DiskReservations disk,
+        FaultInjector faults,
+        MetadataService metadataService,
         ClusterDatabase database) {
     /** Charges a chunk to the node's budget, and completes when the next may start. */
     CompletableFuture<Boolean> paceChunk(long byteCount, long rowCount) {

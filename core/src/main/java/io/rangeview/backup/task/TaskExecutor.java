@@ -2,8 +2,10 @@ package io.rangeview.backup.task;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.backup.format.ArchiveCursor;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.LayerMerger;
+import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Task}s that drivers give this node. */
@@ -45,8 +47,13 @@ public final class TaskExecutor {
                 openScan(range, cutId)
                         .thenCompose(scan ->
                                 new RangeCopy(environment, replicas, steps, location, scan).copyRange(cutId != 0));
-            case Task.VerifyRange(String location, RangeImage image) ->
-                runReader(location, image, () -> verifyImage(location, image, steps));
+            case Task.VerifyRange verify ->
+                runReader(verify.location(), verify.image(), verify.cut(), steps, reader -> verifyImage(reader, steps));
+            case Task.ArchiveRange archive -> new RangeArchiver(environment, replicas, steps, archive).archiveRange();
+            case Task.FindUnarchivedParts(int range, ArchiveCursor cursor) ->
+                RangeArchiver.findUnarchivedParts(replicas, range, cursor);
+            case Task.FindCut find ->
+                new CutFinder(environment, steps, find).findCut().thenApply(TaskResult::fromCut);
             case Task.LoadRange load -> loadRange(load, steps);
             case Task.CheckDiskSpace(long rowBytes) -> dropResult(checkDiskSpace(rowBytes));
             case Task.MonitorDiskSpace _ -> dropResult(monitorDiskSpace(steps));
@@ -77,25 +84,38 @@ public final class TaskExecutor {
         var load = new RunningLoad(task.jobId(), steps);
         runningLoads.add(load);
         return steps.awaitResult(runReader(
-                        task.location(), task.image(), () -> new RangeLoad(environment, steps, task).loadRange()))
+                        task.location(),
+                        task.image(),
+                        task.cut(),
+                        steps,
+                        reader -> new RangeLoad(environment, steps, task, reader).loadRange()))
                 .whenComplete((_, _) -> runningLoads.remove(load));
     }
 
-    /** Starts {@code reader} once the node has the memory for {@code image}. */
+    /** Passes a reader of {@code image} and the changes of {@code cut} to {@code consumer}, once the node has the memory for that. */
     private CompletableFuture<TaskResult> runReader(
-            String location, RangeImage image, Supplier<CompletableFuture<TaskResult>> reader) {
-        if (image.layers().isEmpty()) {
-            return reader.get();
-        }
-        return environment
-                .storage()
-                .listFiles(location, image.layers().getFirst().getDirectory())
-                .thenCompose(sizesByName ->
-                        environment.memory().runTask(LayerMerger.estimateHeapBytes(image, sizesByName), reader));
+            String location,
+            RangeImage image,
+            @Nullable RangeCut cut,
+            Steps steps,
+            Function<ImageReader, CompletableFuture<TaskResult>> consumer) {
+        CompletableFuture<Map<String, Long>> listing = image.layers().isEmpty()
+                ? completedFuture(Map.of())
+                : environment
+                        .storage()
+                        .listFiles(location, image.layers().getFirst().getDirectory());
+        return listing.thenApply(sizesByName -> LayerMerger.estimateHeapBytes(image, sizesByName))
+                .thenCompose(heapBytes -> cut == null
+                        ? environment
+                                .memory()
+                                .runTask(
+                                        heapBytes,
+                                        () -> consumer.apply(new ImageReader(
+                                                environment, steps, location, LayerMerger.createForRows(image))))
+                        : new ArchiveReplay(environment, steps, location, image, cut).runReader(heapBytes, consumer));
     }
 
-    private CompletableFuture<TaskResult> verifyImage(String location, RangeImage image, Steps steps) {
-        ImageReader reader = new ImageReader(environment, steps, location, LayerMerger.createForRows(image));
+    private CompletableFuture<TaskResult> verifyImage(ImageReader reader, Steps steps) {
         var layout = environment.database().getMetadata().getLayout();
         Map<Integer, Long> bytesByRange = new TreeMap<>();
         return steps.repeatStep(() -> reader.readRows().thenApply(rows -> {

@@ -1,5 +1,7 @@
 package io.rangeview.backup.task;
 
+import io.rangeview.backup.format.ArchiveCursor;
+import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import java.util.List;
 import java.util.Map;
@@ -12,17 +14,38 @@ import org.jspecify.annotations.Nullable;
  * @param ranges of {@link Task.FindDrainedRanges}
  * @param byteCount what the task wrote, to the location or to the cluster
  * @param valuesByRange of {@link Task.FindDrainedRanges}: the log index of the oldest unfinished batch. Of {@link Task.VerifyRange}: the
- *     bytes that each range of this cluster would store, without keys, which the store compresses
+ *     bytes that each range of this cluster would store, without keys, which the store compresses. Of {@link Task.FindUnarchivedParts}: the time
+ * @param cursor of {@link Task.ArchiveRange}
+ * @param cut of {@link Task.FindCut}
  */
 public record TaskResult(
         @Nullable RangeImage image,
         List<Integer> ranges,
         long byteCount,
         long rowCount,
-        Map<Integer, Long> valuesByRange) {
+        Map<Integer, Long> valuesByRange,
+        @Nullable ArchiveCursor cursor,
+        @Nullable RangeCut cut) {
     public static final TaskResult EMPTY = new TaskResult(null, List.of(), 0, 0);
 
     public TaskResult(@Nullable RangeImage image, List<Integer> ranges, long byteCount, long rowCount) {
         this(image, ranges, byteCount, rowCount, Map.of());
+    }
+
+    public TaskResult(
+            @Nullable RangeImage image,
+            List<Integer> ranges,
+            long byteCount,
+            long rowCount,
+            Map<Integer, Long> valuesByRange) {
+        this(image, ranges, byteCount, rowCount, valuesByRange, null, null);
+    }
+
+    static TaskResult fromCursor(ArchiveCursor cursor, long byteCount, long rowCount) {
+        return new TaskResult(null, List.of(), byteCount, rowCount, Map.of(), cursor, null);
+    }
+
+    static TaskResult fromCut(RangeCut cut) {
+        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, cut);
     }
 }

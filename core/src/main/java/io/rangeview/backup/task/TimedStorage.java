@@ -31,6 +31,11 @@ public record TimedStorage(BackupStorage storage, ShardRuntime runtime) implemen
         return addTimeout(storage.listFiles(location, directory), "list " + location + "/" + directory);
     }
 
+    @Override
+    public CompletableFuture<Void> deleteFile(String location, String name) {
+        return addTimeout(storage.deleteFile(location, name), "delete " + location + "/" + name);
+    }
+
     private <T extends @Nullable Object> CompletableFuture<T> addTimeout(CompletableFuture<T> call, String action) {
         long startNanos = runtime.getNowNanos();
         CompletableFuture<T> future = new CompletableFuture<>();

@@ -58,6 +58,10 @@ public record Job(
         return id * JobKind.REBUILD.getPhaseCount() + getRebuiltSlot();
     }
 
+    public boolean isUnfinishedArchive() {
+        return getKind() == JobKind.ARCHIVE && !state.isTerminal();
+    }
+
     public boolean isAutomaticRebuild() {
         return isAutomatic && getKind() == JobKind.REBUILD;
     }

@@ -14,7 +14,9 @@ public enum JobKind {
      * Phase 0 checks a backup, and ends a dry run. Phase 1 loads its rows, phase 2 publishes its tables and roles, and phase
      * 3 waits for their views.
      */
-    RESTORE(4);
+    RESTORE(4),
+    /** Copies the changes of all tables to the location of their backups, until it is cancelled. */
+    ARCHIVE(1);
 
     private final int phaseCount;
 
@@ -24,7 +26,7 @@ public enum JobKind {
 
     /** Returns whether the metadata leader alone runs and reports the job, so that it waits for no other member. */
     public boolean hasDriver() {
-        return this == BACKUP || this == RESTORE;
+        return this == BACKUP || this == RESTORE || this == ARCHIVE;
     }
 
     int getPhaseCount() {

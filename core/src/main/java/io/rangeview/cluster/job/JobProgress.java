@@ -1,5 +1,6 @@
 package io.rangeview.cluster.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param completedUnits a checkpoint whose meaning the node chooses; may be empty
  * @param failure fails the job with this cause
+ * @param archive null unless the job is an {@code ARCHIVE}
  */
 public record JobProgress(
         int phase,
@@ -19,10 +21,36 @@ public record JobProgress(
         long driftedSegmentCount,
         long rebuiltRowCount,
         long scannedBytes,
-        @Nullable String failure) {
+        @Nullable String failure,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveProgress archive) {
     public JobProgress {
         completedUnits = List.copyOf(completedUnits);
         driftedBaseRanges = List.copyOf(driftedBaseRanges);
+    }
+
+    public JobProgress(
+            int phase,
+            boolean isFinished,
+            int completedUnitCount,
+            int totalUnitCount,
+            List<Long> completedUnits,
+            List<Integer> driftedBaseRanges,
+            long driftedSegmentCount,
+            long rebuiltRowCount,
+            long scannedBytes,
+            @Nullable String failure) {
+        this(
+                phase,
+                isFinished,
+                completedUnitCount,
+                totalUnitCount,
+                completedUnits,
+                driftedBaseRanges,
+                driftedSegmentCount,
+                rebuiltRowCount,
+                scannedBytes,
+                failure,
+                null);
     }
 
     public JobTotals getTotals() {
@@ -40,6 +68,7 @@ public record JobProgress(
                 driftedSegmentCount,
                 rebuiltRowCount,
                 scannedBytes,
-                failure);
+                failure,
+                archive);
     }
 }

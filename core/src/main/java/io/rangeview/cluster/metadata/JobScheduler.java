@@ -76,6 +76,7 @@ record JobScheduler(MetadataDraft draft) {
         finishedPhases.forEach(this::endPhase);
         finishedPhases.forEach(this::cancelCoveredRebuilds);
         draft.schema = StagedTables.dropAbandonedTables(draft.schema, this::isUnfinished);
+        draft.schema = draft.schema.withArchived(draft.jobs.stream().anyMatch(Job::isUnfinishedArchive));
         for (Job job : draft.jobs) {
             if (job.state() == JobState.QUEUED && canStart(job)) {
                 replaceJob(job.withState(JobState.RUNNING));

@@ -65,6 +65,13 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (error != null) {
             return CommandResult.createRefusal(error);
         }
+        Job archive = draft.getMetadata().findArchiveJob();
+        if (archive != null && specification.kind() == JobKind.ARCHIVE) {
+            if (archive.specification().equals(specification) && archive.state() != JobState.PAUSED) {
+                return new CommandResult(true, "", archive.id());
+            }
+            scheduler.endJob(archive, JobState.CANCELLED, "job " + draft.nextJobId + " replaces it");
+        }
         // Rebuilds run one at a time. One that has never run starts after this request, and so satisfies it.
         for (Job job : draft.jobs) {
             if (job.getKind() == JobKind.REBUILD

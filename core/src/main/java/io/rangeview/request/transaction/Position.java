@@ -3,6 +3,7 @@ package io.rangeview.request.transaction;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Where a transaction stands among the other writes. It is the same in all partitions.
@@ -15,6 +16,9 @@ import io.rangeview.codec.Encodable;
 public record Position(long rank, long timeMicros, long overtakeMicros, boolean overridesOwnWriter)
         implements Encodable {
     public static final long NOT_OVERTAKEN = Long.MAX_VALUE;
+
+    /** An overtaken transaction takes an earlier time, which shortens its TTLs by at most this. */
+    public static final long MAX_BACKDATING_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     public Position(long rank, long timeMicros) {
         this(rank, timeMicros, NOT_OVERTAKEN, false);

@@ -12,6 +12,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
@@ -220,9 +221,12 @@ public final class BatchApplier {
         if (state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_5)) {
             state.getAttemptMarks().addRemovals(oldSchema.getSchema(), schema, state.getLeaderTimeMicros());
         }
+        long oldDigestSum = state.sumTableDigests();
         state.setSchema(newSchema);
         recorder.getImages().replaceLogs(oldSchema.listImageLogIds(), newSchema.listImageLogIds());
         recorder.getStreams().recordTruncations(oldSchema, newSchema);
+        recorder.archiveChange(new ArchivedChange.SchemaVersion(
+                state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
         for (int tableId : oldSchema.listSchemaTableIds()) {
             BaseTable table = state.getSchema().findBaseTable(tableId);
             int oldDroppedCount =

@@ -6,6 +6,7 @@ import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
+import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
@@ -14,7 +15,9 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.image.ImageAppender;
+import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.ExpiryIndex;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.IndexFunction;
@@ -143,6 +146,17 @@ final class ChangeRecorder {
         recordMutation(row, createRowChange(row, oldRecord, List.of(), Map.of()));
         BaseRow newRow = BaseRow.decode(row.record());
         recordExpiry(row.key(), BaseRow.decode(oldRecord).getCleanupSeconds(), newRow.getCleanupSeconds());
+    }
+
+    /** Appends {@code change} to the archive's log, if the range has one. */
+    void archiveChange(ArchivedChange change) {
+        if (isArchived()) {
+            images.appendImage(ImageLog.ARCHIVE_LOG_ID, change);
+        }
+    }
+
+    private boolean isArchived() {
+        return state.getSchema().getSchema().isArchived();
     }
 
     ImageAppender getImages() {
@@ -303,6 +317,9 @@ final class ChangeRecorder {
     private void recordMutation(RowMutation mutation, RowChange rowChange) {
         rowChanges.add(rowChange);
         buffer.addMutation(mutation);
+        if (isArchived() && !InternalTables.isInternal(RowKeys.getTableId(mutation.key()))) {
+            archiveChange(new ArchivedChange.RowVersion(rowChange.digestDelta(), mutation));
+        }
         for (int valueIndex = 0; valueIndex < mutation.largeValues().size(); valueIndex++) {
             int columnId = mutation.largeValues().get(valueIndex).columnId();
             state.addLargeColumn(RowKeys.getTableId(mutation.key()), columnId);

@@ -14,6 +14,7 @@ import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.request.transaction.Vote;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
@@ -311,6 +312,7 @@ final class TransactionApplier {
                 position);
         StreamRecorder streams = context.recorder().getStreams();
         streams.setTransaction(requireNonNull(part.partId()).transactionId());
+        context.recorder().archiveChange(ArchivedChange.TransactionPart.fromPosition(position));
         WriteOutcome outcome = writes.storeResult(command, decideStoredWrite(command));
         streams.setTransaction(null);
         if (outcome == null) {

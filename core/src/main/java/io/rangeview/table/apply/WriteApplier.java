@@ -7,6 +7,7 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.transaction.PartId;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.FaultInjector;
+import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.AttemptMark;
 import io.rangeview.table.changelog.BatchDecision;
 import io.rangeview.table.changelog.EntryChanges;
@@ -149,6 +150,7 @@ final class WriteApplier {
         recorder.getStreams().setTransaction(partId == null ? null : partId.transactionId());
         recorder.recordPartition(partition);
         recorder.getStreams().setTransaction(null);
+        archiveDeleteStep(pending.id(), partition.getUnfinishedDeletes());
         return finishStep(pending.id(), partition.getUnfinishedDeletes()) == null
                 ? null
                 : new WriteOutcome(pending.id(), failure);
@@ -172,6 +174,9 @@ final class WriteApplier {
                 recentWrite = edited.recentWrite();
                 isMerged = true;
                 attemptMark = AttemptCheck.findMark(state, command.write().timestamp());
+                if (!edited.unfinishedDeletes().isEmpty()) {
+                    archiveDeleteStep(id, edited.unfinishedDeletes());
+                }
                 yield finishStep(id, edited.unfinishedDeletes());
             }
             case WriteResult.Unedited unedited -> {
@@ -229,5 +234,10 @@ final class WriteApplier {
         }
         state.addPendingDelete(new PendingDelete(id, unfinishedDeletes));
         return null;
+    }
+
+    private void archiveDeleteStep(WriteId id, List<PendingDelete.Remainder> remainders) {
+        recorder.archiveChange(new ArchivedChange.DeleteStep(
+                id, remainders, !state.getPendingWork().getDeletes().isEmpty()));
     }
 }

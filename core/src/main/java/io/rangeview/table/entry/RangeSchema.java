@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
@@ -123,6 +124,9 @@ public final class RangeSchema {
     /** Returns the ids of the image logs that a range with this schema keeps. */
     public List<Integer> listImageLogIds() {
         List<Integer> logIds = new ArrayList<>();
+        if (schema.isArchived()) {
+            logIds.add(ImageLog.ARCHIVE_LOG_ID);
+        }
         for (BaseTable table : streamTables) {
             logIds.add(ChangeStreams.getChangeLogId(table.getStreamId()));
             logIds.add(ChangeStreams.getRemovalLogId(table.getStreamId()));

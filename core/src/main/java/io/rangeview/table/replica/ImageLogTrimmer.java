@@ -40,7 +40,7 @@ public final class ImageLogTrimmer {
     }
 
     /** Trims the logs to {@code maxBytes} together, and to half of the space that bulk work could use without them. */
-    void trimLogs(List<BaseReplica> replicas, long maxBytes) {
+    void trimLogs(List<BaseReplica> replicas, long maxBytes, long archiveCutoffMicros) {
         if (runningTaskCount > 0) {
             return;
         }
@@ -51,7 +51,7 @@ public final class ImageLogTrimmer {
         List<LogSize> newSizes = new ArrayList<>();
         for (BaseReplica replica : replicas) {
             if (!replica.getSchema().listImageLogIds().isEmpty()) {
-                trimReplica(replica, maxLogBytes, newSizes);
+                trimReplica(replica, maxLogBytes, archiveCutoffMicros, newSizes);
             }
         }
         publishSizesIfComplete(newSizes);
@@ -71,10 +71,10 @@ public final class ImageLogTrimmer {
         return remainingBytes / Math.max(1, remainingCount);
     }
 
-    private void trimReplica(BaseReplica replica, long maxLogBytes, List<LogSize> newSizes) {
+    private void trimReplica(BaseReplica replica, long maxLogBytes, long archiveCutoffMicros, List<LogSize> newSizes) {
         List<Supplier<LogSize>> tasks = new ArrayList<>();
         if (replica.getSchema().listImageLogIds().contains(ImageLog.ARCHIVE_LOG_ID)) {
-            long archiveCutoffMicros = 0;
+
             tasks.add(() -> trimLog(replica, ImageLog.ARCHIVE_LOG_ID, archiveCutoffMicros, maxLogBytes));
         }
         for (BaseTable table : replica.getSchema().listStreamTables()) {

@@ -1,6 +1,7 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.replication.RaftHost;
@@ -205,7 +206,11 @@ public final class ReplicaHost {
 
     /** See {@link ImageLogTrimmer}. */
     public void trimImageLogs(long maxBytes) {
-        imageLogTrimmer.trimLogs(listReplicas(), maxBytes);
+        imageLogTrimmer.trimLogs(
+                listReplicas(),
+                maxBytes,
+                ArchiveProgress.fromJob(environment.getMetadata().findArchiveJob())
+                        .trimMicros());
     }
 
     BaseReplica createReplica(RangeMember member, RangeState state) {

@@ -283,6 +283,13 @@ public final class RangeState {
         return tableDigests.getDigest(tableId);
     }
 
+    /** Returns the sum of the digests of all but the internal tables. */
+    public long sumTableDigests() {
+        return schema.listSchemaTableIds().stream()
+                .mapToLong(this::getTableDigest)
+                .sum();
+    }
+
     /** Returns the latest schema. Any thread may call this; a schema shows here before its effects reach the store. */
     public RangeSchema getSchema() {
         return schema;

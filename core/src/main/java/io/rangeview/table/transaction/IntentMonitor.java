@@ -130,6 +130,15 @@ public final class IntentMonitor {
                 .orElse(null);
     }
 
+    /** Returns the earliest time of the parts that are not applied yet, or {@link Long#MAX_VALUE}. */
+    public long findMinPartMicros() {
+        return table.getIntents().stream()
+                .filter(intent -> intent.partId() != null && intent.getStage() != Intent.Stage.DELETING)
+                .mapToLong(part -> part.getPosition().timeMicros())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** As in {@link IntentTable}. */
     public long limitExpiryMicros(long nowMicros) {
         return table.limitExpiryMicros(nowMicros);

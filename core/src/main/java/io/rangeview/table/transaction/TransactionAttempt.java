@@ -33,9 +33,6 @@ final class TransactionAttempt {
     /** The resolution of the time in a stamp. */
     static final long STAMP_TICK_MICROS = 64;
 
-    /** An overtaken transaction takes an earlier time, which shortens its TTLs by at most this. */
-    static final long MAX_BACKDATING_MICROS = TimeUnit.SECONDS.toMicros(1);
-
     private static final int MAX_RESULT_BYTES = 16 << 20;
 
     private final TransactionSender sender;
@@ -219,7 +216,7 @@ final class TransactionAttempt {
         }
         long timeMicros = Math.clamp(
                 vote.overtakeMicros() - STAMP_TICK_MICROS,
-                vote.timeMicros() - MAX_BACKDATING_MICROS,
+                vote.timeMicros() - Position.MAX_BACKDATING_MICROS,
                 vote.timeMicros());
         return new Position(vote.rank(), timeMicros, vote.overtakeMicros(), false);
     }

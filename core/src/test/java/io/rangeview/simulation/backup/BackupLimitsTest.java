@@ -89,6 +89,10 @@ final class BackupLimitsTest {
                         true))
                 .toList();
         getFiles(cluster)
-                .put(name, BackupFile.encodeJson(name, new Manifest(manifest.schema(), manifest.roles(), images)));
+                .put(
+                        name,
+                        BackupFile.encodeJson(
+                                name,
+                                new Manifest(manifest.schema(), manifest.roles(), images, manifest.timeMicros())));
     }
 }

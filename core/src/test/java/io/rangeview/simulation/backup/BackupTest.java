@@ -14,6 +14,7 @@ import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.MetadataCommand;
@@ -99,11 +100,16 @@ class BackupTest {
                     .toList();
             cluster.waitFor(cluster.startWrite(machine, 2, upserts));
         }
+        long jobId = startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+        cluster.waitUntil(
+                "the cut is next", () -> BackupFixtures.findJob(cluster, jobId).phase() == 1);
         var _ = cluster.startWrite(machine, 2, List.of(new RowOperation.DeleteRow(List.of())));
-        awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
-        assertThat(cluster.listRows(Shipments.TABLE))
-                .as("rows while the delete runs")
-                .hasSizeGreaterThan(1);
+        awaitJob(cluster, jobId);
+        String manifestName = Manifest.getFileName("first");
+        assertThat(BackupFile.decodeJson(manifestName, getFiles(cluster).get(manifestName), Manifest.class)
+                        .ranges())
+                .as("ranges with an unfinished delete")
+                .anyMatch(image -> image.pendingDeletes().length > 1);
         awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
 
         Table copy = getMetadata(cluster).schema().findTable(Shipments.KEYSPACE, "copy");
@@ -210,11 +216,11 @@ class BackupTest {
     @Test
     void refusesBackupOfLaterFormat() {
         ShipmentCluster cluster = createBackedUpCluster();
-        ByteBuffer.wrap(getFiles(cluster).get(Manifest.getFileName("first"))).putInt(Integer.BYTES, 3);
+        ByteBuffer.wrap(getFiles(cluster).get(Manifest.getFileName("first"))).putInt(Integer.BYTES, 4);
 
         Job restore = awaitJob(cluster, startJob(cluster, JobKind.RESTORE, TABLE_COPY));
 
-        assertThat(restore.failure()).contains("has format version 3, and this release reads 1 to 2");
+        assertThat(restore.failure()).contains("has format version 4, and this release reads 1 to 3");
     }
 
     @Test

@@ -49,7 +49,9 @@ public final class ClusterHealth {
     public static @Nullable String findProblem(SimulatedCluster cluster) {
         String problem = findReplicaProblem(cluster);
         for (Job job : cluster.getLatestMetadata().jobs()) {
-            boolean isUnfinished = !job.state().isTerminal() && (!job.isAutomatic() || job.isAutomaticRebuild());
+            boolean isUnfinished = !job.state().isTerminal()
+                    && !job.isUnfinishedArchive()
+                    && (!job.isAutomatic() || job.isAutomaticRebuild());
             if (problem == null && isUnfinished) {
                 problem = "a job is " + job.state() + ": " + job;
             }

@@ -74,9 +74,11 @@ final class ClusterSimulation {
         this.clients = new Clients(cluster);
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
-        this.transactionClients = workload == Workload.TRANSACTIONS ? new TransactionClients(cluster, clients) : null;
         this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
+                : null;
+        this.transactionClients = workload == Workload.TRANSACTIONS || workload == Workload.ARCHIVE
+                ? new TransactionClients(cluster, clients, workload == Workload.ARCHIVE)
                 : null;
         this.indexClients =
                 workload == Workload.INDEXES ? new IndexClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;

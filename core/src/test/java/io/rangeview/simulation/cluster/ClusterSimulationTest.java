@@ -62,6 +62,15 @@ final class ClusterSimulationTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"CRASHES", "NETWORK"})
+    void restoresArchivedTimesWithWholeTransactions(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.ARCHIVE, scenario.ordinal());
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKey("checked_archived_time");
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
     void keepsIndexesExact(Scenario scenario) {
         ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());

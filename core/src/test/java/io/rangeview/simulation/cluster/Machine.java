@@ -103,6 +103,7 @@ public final class Machine {
                 reservations,
                 disk.getMetadataFile(),
                 cluster.getBackupStorage(),
+                "/scratch",
                 () -> isCompilerBusy,
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {

@@ -67,6 +67,11 @@ public final class MemoryBackupStorage implements BackupStorage {
         return startCall().thenApply(_ -> sizesByName);
     }
 
+    @Override
+    public CompletableFuture<Void> deleteFile(String location, String name) {
+        return startCall().thenRun(() -> files.remove(name));
+    }
+
     private CompletableFuture<Boolean> startCall() {
         if (isFailing) {
             return CompletableFuture.failedFuture(

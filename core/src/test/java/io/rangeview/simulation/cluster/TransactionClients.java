@@ -82,12 +82,12 @@ final class TransactionClients {
     private long meanIntervalNanos = MEAN_INTERVAL_NANOS;
     private boolean isStopped;
 
-    TransactionClients(SimulatedCluster cluster, Clients clients) {
+    TransactionClients(SimulatedCluster cluster, Clients clients, boolean isArchived) {
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
         this.clients = clients;
         this.random = simulator.getRandom().split();
-        this.snapshots = new TransactionSnapshots(cluster, history);
+        this.snapshots = new TransactionSnapshots(cluster, history, isArchived);
         this.routeCount = random.nextInt(2, ROUTE_COUNT + 1);
     }
 

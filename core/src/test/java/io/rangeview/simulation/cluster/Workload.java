@@ -13,5 +13,7 @@ enum Workload {
     /** The same, and the {@link IndexClients}. */
     INDEXES,
     /** The same, and the {@link StreamClients}. */
-    STREAM
+    STREAM,
+    /** As {@link #TRANSACTIONS}, with a continuous backup that is restored at random times. */
+    ARCHIVE
 }

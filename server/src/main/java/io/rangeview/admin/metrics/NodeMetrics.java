@@ -2,6 +2,7 @@ package io.rangeview.admin.metrics;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.JobStatus;
@@ -224,19 +225,24 @@ public record NodeMetrics(
             }
         }
         addLastRepairMetrics(metrics);
-        addLastBackupMetric(metrics);
+        addBackupMetrics(metrics);
     }
 
-    private void addLastBackupMetric(MetricSet metrics) {
-        long endTimeMillis = jobs.stream()
-                .filter(job -> job.kind().equals("BACKUP") && job.state().equals("DONE"))
-                .mapToLong(JobStatus::endTimeMillis)
-                .max()
-                .orElse(0);
+    private void addBackupMetrics(MetricSet metrics) {
+        BackupStatus backup = BackupStatus.fromMetadata(metadata, System.currentTimeMillis());
         metrics.addGauge(
                 "last_backup_end_timestamp_seconds",
                 "Unix time at which the latest backup completed, or 0.",
-                endTimeMillis / MILLIS_PER_SECOND);
+                backup.lastBackupEndTimeMillis() / MILLIS_PER_SECOND);
+        BackupStatus.Archive archive = backup.archive();
+        metrics.addGauge(
+                "archive_lag_seconds",
+                "Age of the latest time that the continuous backup can restore, or 0 without one.",
+                archive == null ? 0 : archive.lagMillis() / MILLIS_PER_SECOND);
+        metrics.addGauge(
+                "archive_last_gap_timestamp_seconds",
+                "Unix time at which the latest gap of the continuous backup ended, or 0.",
+                archive == null ? 0 : archive.gapEndTimeMillis() / MILLIS_PER_SECOND);
     }
 
     /** The series exist before the first repair too, so that an alert on its age fires if none ever completes. */

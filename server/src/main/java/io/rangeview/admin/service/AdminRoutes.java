@@ -59,6 +59,7 @@ final class AdminRoutes {
                 createJobStartRoute("/v1/repair", JobKind.REPAIR),
                 createJobStartRoute("/v1/rebuild", JobKind.REBUILD),
                 createPost("/v1/backup", request -> backups.startBackup(request.decodeBody(BackupRequest.class))),
+                createPost("/v1/backup/list", request -> backups.listBackups(request.decodeBody(BackupRequest.class))),
                 createPost("/v1/restore", request -> backups.startRestore(request.decodeBody(BackupRequest.class))),
                 createPost("/v1/undrop", request -> undrops.undropTables(request.decodeBody(UndropRequest.class))),
                 createPost(

@@ -5,14 +5,17 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import io.rangeview.admin.AdminException;
+import io.rangeview.admin.BackupList;
 import io.rangeview.admin.BackupRequest;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.backup.RestorePlan;
+import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.OwnerFile;
+import io.rangeview.backup.task.Steps;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
@@ -24,10 +27,15 @@ import io.rangeview.query.api.QueryLimits;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +47,8 @@ final class BackupOperations {
 
     private static final Pattern TABLE_NAME = Pattern.compile(
             "\\w{1," + QueryLimits.MAX_KEYSPACE_NAME_LENGTH + "}\\.\\w{1," + QueryLimits.MAX_TABLE_NAME_LENGTH + "}");
+
+    private static final int MAX_PARALLEL_LISTINGS = 16;
 
     private final MetadataAccess metadataAccess;
     private final JobOperations jobs;
@@ -52,14 +62,20 @@ final class BackupOperations {
 
     JobStatus startBackup(BackupRequest request) {
         String location = parseLocation(request.location());
-        if (!request.equals(BackupRequest.ofLocation(request.location()))) {
-            throw new AdminException(HTTP_BAD_REQUEST, "a backup takes only the field location");
+        if (!request.equals(
+                BackupRequest.createForBackup(request.location(), request.continuous(), request.keepSeconds()))) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST, "a backup takes only the fields location, continuous and keep_seconds");
+        }
+        if (request.keepSeconds() < 0) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST, "keep_seconds must not be negative, got " + request.keepSeconds());
         }
         awaitStorage(
                 new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId()).reserveLocation(storage, location));
         // A backup that is still running has a name, and no manifest yet.
         Stream<String> startedNames = metadataAccess.readLatest().jobs().stream()
-                .filter(job -> !job.state().isTerminal())
+                .filter(job -> job.getKind() == JobKind.BACKUP && !job.state().isTerminal())
                 .flatMap(job -> Stream.ofNullable(job.specification().backup()))
                 .filter(options -> options.location().equals(location))
                 .map(BackupOptions::backupName);
@@ -67,12 +83,34 @@ final class BackupOperations {
                 .sorted()
                 .toList();
         String name = Manifest.createBackupName(names, Instant.now());
-        return startJob(JobKind.BACKUP, new BackupOptions(location, name, null, null, false), false);
+        if (request.continuous()) {
+            startJob(JobKind.ARCHIVE, BackupOptions.createForBackup(location, "", request.keepSeconds()), false);
+        }
+        return startJob(JobKind.BACKUP, BackupOptions.createForBackup(location, name, request.keepSeconds()), false);
+    }
+
+    BackupList listBackups(BackupRequest request) {
+        RestorableTimes times = readRestorableTimes(parseLocation(request.location()));
+        return new BackupList(
+                times.series().stream()
+                        .map(ArchiveSeries::backupName)
+                        .map(name -> new BackupList.Backup(
+                                name, Manifest.parseStartTime(name).toString()))
+                        .toList(),
+                times.listIntervals());
     }
 
     JobStatus startRestore(BackupRequest request) {
         String location = parseLocation(request.location());
         checkTargetTable(request.table(), request.targetTable());
+        if (request.continuous() || request.keepSeconds() != 0 || (request.at() != null && request.backup() != null)) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST,
+                    "a restore takes at most one of the fields at and backup, and neither continuous nor keep_seconds");
+        }
+        if (request.at() != null) {
+            return startRestoreAtTime(location, request, parseTime(request.at()));
+        }
         String name = findBackupName(location, request.backup());
         var options = new BackupOptions(location, name, request.table(), request.targetTable(), request.skipViews());
         String fileName = Manifest.getFileName(name);
@@ -93,6 +131,40 @@ final class BackupOperations {
             throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
         }
         return startJob(JobKind.RESTORE, options, request.verifyOnly());
+    }
+
+    /** Only the job finds the schema of {@code time}, so it checks for conflicts in its first phase. */
+    private JobStatus startRestoreAtTime(String location, BackupRequest request, Instant time) {
+        long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
+        RestorableTimes times = readRestorableTimes(location);
+        String name = times.findBackupName(timeMicros)
+                .orElseThrow(() -> new AdminException(
+                        HTTP_NOT_FOUND,
+                        time + " is outside the archive at " + location + "; " + times.describeIntervals()));
+        return startJob(
+                JobKind.RESTORE,
+                new BackupOptions(
+                        location, name, request.table(), request.targetTable(), request.skipViews(), timeMicros, 0),
+                request.verifyOnly());
+    }
+
+    private RestorableTimes readRestorableTimes(String location) {
+        List<ArchiveSeries> series = new ArrayList<>();
+        listBackupNames(location).stream()
+                .gather(Gatherers.windowFixed(MAX_PARALLEL_LISTINGS))
+                .forEach(names -> series.addAll(awaitStorage(Steps.collectResults(names.stream()
+                        .map(name -> ArchiveSeries.listRounds(storage, location, name))
+                        .toList()))));
+        return new RestorableTimes(series);
+    }
+
+    private static Instant parseTime(String text) {
+        try {
+            return Instant.parse(text);
+        } catch (DateTimeParseException _) {
+            throw new AdminException(
+                    HTTP_BAD_REQUEST, "at must be an ISO 8601 time such as 2027-01-08T14:30:00Z, got " + text);
+        }
     }
 
     static void checkLimits(Schema oldSchema, Schema schema) {

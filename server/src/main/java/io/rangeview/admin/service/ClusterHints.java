@@ -1,5 +1,8 @@
 package io.rangeview.admin.service;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Finds what an operator should know about a cluster even though it is healthy. Each hint is one sentence. */
 public final class ClusterHints {
@@ -19,6 +23,8 @@ public final class ClusterHints {
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(14);
     private static final double DISK_WARNING_FRACTION = 0.8;
+    private static final Duration MAX_ARCHIVE_LAG = Duration.ofSeconds(60);
+    private static final Duration GAP_WARNING_PERIOD = Duration.ofDays(7);
     private static final long MEBIBYTE = 1 << 20;
 
     private ClusterHints() {}
@@ -29,6 +35,9 @@ public final class ClusterHints {
         findRangeCountHint(metadata.identity().rangeCount(), metadata.countActiveMembers(), metadata.replicaLayout())
                 .ifPresent(hints::add);
         hints.addAll(SiteStatus.listHints(metadata));
+        Optional.ofNullable(
+                        BackupStatus.fromMetadata(metadata, now.toEpochMilli()).archive())
+                .ifPresent(archive -> hints.addAll(listArchiveHints(archive, now)));
         List<String> versions = statuses.values().stream()
                 .map(status -> status.process().version())
                 .distinct()
@@ -77,6 +86,23 @@ public final class ClusterHints {
         Instant expiry = Instant.ofEpochMilli(process.certificateExpiryMillis());
         if (process.certificateExpiryMillis() != 0 && expiry.isBefore(now.plus(CERTIFICATE_WARNING_PERIOD))) {
             hints.add("the certificate is valid only until " + expiry);
+        }
+        return hints;
+    }
+
+    private static List<String> listArchiveHints(BackupStatus.Archive archive, Instant now) {
+        List<String> hints = new ArrayList<>();
+        if (archive.problem() != null || archive.lagMillis() > MAX_ARCHIVE_LAG.toMillis()) {
+            hints.add("the archive is " + TimeUnit.MILLISECONDS.toSeconds(archive.lagMillis()) + " s behind: "
+                    + requireNonNullElse(
+                            archive.problem(),
+                            archive.endTimeMillis() == 0
+                                    ? "it waits for its first backup"
+                                    : "its location is slow, or a range has no majority"));
+        }
+        if (archive.gapEndTimeMillis() > now.minus(GAP_WARNING_PERIOD).toEpochMilli()) {
+            hints.add("the archive has a gap, so no time from " + Instant.ofEpochMilli(archive.gapStartTimeMillis())
+                    + " to " + Instant.ofEpochMilli(archive.gapEndTimeMillis()) + " can be restored");
         }
         return hints;
     }

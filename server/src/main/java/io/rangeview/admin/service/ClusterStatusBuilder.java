@@ -1,5 +1,6 @@
 package io.rangeview.admin.service;
 
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
@@ -139,7 +140,8 @@ final class ClusterStatusBuilder {
                 Planner.isBalanced(metadata),
                 ClusterHints.listHints(metadata, statuses, Instant.now()),
                 summarizeReplication(),
-                UndropOperations.listRetainedTables(metadata.schema(), statuses.values()));
+                UndropOperations.listRetainedTables(metadata.schema(), statuses.values()),
+                BackupStatus.fromMetadata(metadata, System.currentTimeMillis()));
     }
 
     private ClusterStatus.Replication summarizeReplication() {

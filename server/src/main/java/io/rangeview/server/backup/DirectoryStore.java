@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -55,6 +56,19 @@ final class DirectoryStore implements FileStore {
             return Map.of();
         }
         return sizesByName;
+    }
+
+    /** Also deletes the directories within {@code location} that become empty. */
+    @Override
+    public void deleteFile(String location, String name) throws IOException {
+        Path path = resolveName(location, name);
+        Files.deleteIfExists(path);
+        Path root = resolveName(location, "");
+        do {
+            path = Objects.requireNonNull(path.getParent());
+        } while (!path.equals(root)
+                && Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+                && path.toFile().delete());
     }
 
     /** Returns 0, which no backup file has, for a dangling link or a file that was deleted since it was listed. */

@@ -11,4 +11,6 @@ public interface FileStore {
     void writeFile(String location, String name, byte[] content) throws IOException;
 
     Map<String, Long> listFiles(String location, String directory) throws IOException;
+
+    void deleteFile(String location, String name) throws IOException;
 }

@@ -57,6 +57,15 @@ public final class LocationStorage implements BackupStorage {
         return startCall("list", location, directory, store -> store.listFiles(location, directory));
     }
 
+    @Override
+    public CompletableFuture<Void> deleteFile(String location, String name) {
+        return startCall("delete", location, name, store -> {
+                    store.deleteFile(location, name);
+                    return true;
+                })
+                .thenRun(() -> {});
+    }
+
     private static Thread createThread(Runnable task) {
         return Thread.ofPlatform().name("backup").daemon().unstarted(() -> {
             ThreadPriority.BACKGROUND.applyToCurrentThread();

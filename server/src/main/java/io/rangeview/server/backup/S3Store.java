@@ -74,6 +74,13 @@ public final class S3Store implements FileStore {
         });
     }
 
+    @Override
+    public void deleteFile(String location, String name) throws IOException {
+        Root root = Root.parseLocation(location);
+        callClient(() ->
+                client.deleteObject(request -> request.bucket(root.bucket()).key(root.keyPrefix() + name)));
+    }
+
     private static <T> T callClient(Supplier<T> call) throws IOException {
         try {
             return call.get();

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** Parses sizes and durations, which always carry a unit. */
 public final class Units {
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6}) ?([kmgt])(?:i?b)?");
-    private static final Pattern DURATION = Pattern.compile("(\\d{1,6}) ?(ms|s|m|h)");
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,6}) ?(ms|s|m|h|d)");
     private static final String SIZE_UNITS = "kmgt";
 
     private Units() {}
@@ -35,7 +35,8 @@ public final class Units {
             case "ms" -> Duration.ofMillis(amount);
             case "s" -> Duration.ofSeconds(amount);
             case "m" -> Duration.ofMinutes(amount);
-            default -> Duration.ofHours(amount);
+            case "h" -> Duration.ofHours(amount);
+            default -> Duration.ofDays(amount);
         };
     }
 }

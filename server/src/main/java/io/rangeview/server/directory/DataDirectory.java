@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * base/, view/  the two stores; see also {@link StoreRecovery}
  * untrusted     the reason why the entries above must not be used again
  * set-aside-N/  the entries of an earlier identity; only the operator deletes them
+ * scratch/      the sorted changes of a running restore
  * start-reserve {@link StartReserve}
  * feature-version {@link FeatureVersionFile}
  * </pre>
@@ -94,6 +96,13 @@ public final class DataDirectory implements AutoCloseable {
 
     public Path getLogDirectory() {
         return path.resolve(LOG_DIRECTORY);
+    }
+
+    /** Deletes what an earlier run has left in the scratch directory, and returns its path. */
+    public Path clearScratchDirectory() {
+        Path directory = path.resolve("scratch").toAbsolutePath();
+        IoUtil.delete(directory.toFile(), true);
+        return directory;
     }
 
     public Path getMetadataFile() {

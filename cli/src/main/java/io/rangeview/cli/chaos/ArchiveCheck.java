@@ -1,0 +1,119 @@
+package io.rangeview.cli.chaos;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.admin.BackupRequest;
+import io.rangeview.admin.BackupStatus;
+import io.rangeview.bench.checker.RestoreChecker;
+import io.rangeview.bench.history.WorkloadOptions;
+import io.rangeview.bench.history.WriteRecord;
+import io.rangeview.bench.workload.ConnectionOptions;
+import io.rangeview.bench.workload.RestoredTables;
+import io.rangeview.cli.client.CqlSessions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Runs a continuous backup during the faults. It then restores random times, and compares the rows with the workload's record of each. */
+final class ArchiveCheck implements AutoCloseable {
+    private static final int RESTORE_COUNT = 4;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(700);
+
+    /** Covers the difference between this machine's clock and the cluster time of its nodes. */
+    private static final Duration CLOCK_MARGIN = Duration.ofMillis(50);
+
+    private final ChaosCluster cluster;
+    private final Path location;
+    private final WriteRecord record;
+    private final Timeline timeline;
+    private final SplittableRandom random;
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+
+    /** A uniform sample of the run's times. */
+    private final Map<Integer, Sample> samplesByIndex = new TreeMap<>();
+
+    private int candidateCount;
+
+    private record Sample(Instant time, RestoreChecker checker) {}
+
+    ArchiveCheck(ChaosCluster cluster, Path location, WriteRecord record, Timeline timeline, long seed) {
+        this.cluster = cluster;
+        this.location = location.toAbsolutePath();
+        this.record = record;
+        this.timeline = timeline;
+        this.random = new SplittableRandom(seed);
+    }
+
+    void startArchive() throws InterruptedException {
+        cluster.createClient()
+                .connectToLiveNode()
+                .startBackup(BackupRequest.createForBackup(location.toString(), true, 0));
+        waitUntilArchived();
+        long intervalMillis = SAMPLE_INTERVAL.toMillis();
+        var _ = sampler.scheduleWithFixedDelay(this::sampleTime, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Replaces the workload's keyspace. No fault of a run justifies a gap, because each leaves an intact majority. */
+    void checkRestores(ConnectionOptions connection, WorkloadOptions options) throws IOException, InterruptedException {
+        sampler.close();
+        waitUntilArchived();
+        for (Sample sample : samplesByIndex.values()) {
+            try (CqlSession session =
+                    CqlSessions.openSession(connection.contactPoints(), null, ChaosCluster.STEP_TIMEOUT, null)) {
+                session.execute("DROP KEYSPACE " + options.keyspace());
+            }
+            BackupRequest request =
+                    BackupRequest.ofLocation(location.toString()).withTime(sample.time());
+            new Repairs(cluster, timeline)
+                    .waitUntilDone(cluster.createClient().connectToLiveNode().startRestore(request));
+            cluster.waitUntilSettled();
+            timeline.recordEvent("restored " + sample.time() + ": "
+                    + RestoredTables.checkTables(connection, options, sample.checker()));
+            if (sample.checker().getViolations().totalCount() > 0) {
+                throw timeline.recordFailure(
+                        Promise.P1,
+                        "the restore of " + sample.time() + " has "
+                                + sample.checker().getViolations().examples());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        sampler.close();
+    }
+
+    private void sampleTime() {
+        int index = candidateCount < RESTORE_COUNT ? candidateCount : random.nextInt(candidateCount + 1);
+        candidateCount++;
+        if (index < RESTORE_COUNT) {
+            var checker = new RestoreChecker(record);
+            Instant time = Instant.now().plus(CLOCK_MARGIN);
+            while (Instant.now().isBefore(time.plus(CLOCK_MARGIN))) {
+                LockSupport.parkNanos(CLOCK_MARGIN.toNanos());
+            }
+            checker.recordBackupEnd();
+            samplesByIndex.put(index, new Sample(time, checker));
+        }
+    }
+
+    private void waitUntilArchived() throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        cluster.waitForStatus("the archive is current", status -> {
+            BackupStatus.Archive archive = requireNonNull(status.backup()).archive();
+            return archive != null && archive.endTimeMillis() >= nowMillis
+                    ? Optional.empty()
+                    : Optional.of(String.valueOf(archive));
+        });
+    }
+}

@@ -1,0 +1,117 @@
+package io.rangeview.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.Layer;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.format.RangeImage;
+import io.rangeview.cluster.job.BackupOptions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Deletes the backups that no restore within {@link BackupOptions#keepSeconds} needs, with their archives. It deletes only layers that such a
+ * backup names, so a former driver cannot harm a later backup. A manifest goes last, so the next attempt finds what this one has left.
+ */
+final class BackupPruner {
+    private static final int MAX_PARALLEL_RANGES = 4;
+    private static final int MAX_PARALLEL_DELETES = 16;
+
+    private final Driver driver;
+    private final Set<String> keptLayerPrefixes = new HashSet<>();
+    private boolean isPeriodCovered;
+
+    BackupPruner(Driver driver) {
+        this.driver = driver;
+    }
+
+    CompletableFuture<Boolean> pruneBackups() {
+        BackupOptions options = driver.getOptions();
+        if (options.keepSeconds() == 0) {
+            return completedFuture(true);
+        }
+        long cutoffMicros = driver.getClusterTimeMicros() - TimeUnit.SECONDS.toMicros(options.keepSeconds());
+        List<String> obsoleteNames = new ArrayList<>();
+        return driver.listFiles(Manifest.DIRECTORY)
+                .thenCompose(sizesByName -> driver.steps()
+                        .runForEach(
+                                Manifest.listBackupNames(sizesByName).reversed(),
+                                1,
+                                name -> isPeriodCovered && !isBeingRestored(name)
+                                        ? completedFuture(obsoleteNames.add(name))
+                                        : keepBackup(name, cutoffMicros)))
+                .thenCompose(_ -> driver.steps().runForEach(obsoleteNames.reversed(), 1, this::deleteBackup))
+                .exceptionally(failure -> {
+                    throw BackupException.createInvalid(
+                            "backup " + options.backupName() + " is complete, but earlier ones were not pruned: "
+                                    + BackupException.fromFailure(failure).getMessage());
+                });
+    }
+
+    private CompletableFuture<?> keepBackup(String name, long cutoffMicros) {
+        return driver.readManifest(name).thenAccept(manifest -> {
+            manifest.ranges().forEach(image -> image.layers().forEach(layer -> keptLayerPrefixes.add(layer.prefix())));
+            long timeMicros = manifest.timeMicros() == 0
+                    ? ChronoUnit.MICROS.between(Instant.EPOCH, Manifest.parseStartTime(name))
+                    : manifest.timeMicros();
+            isPeriodCovered |= timeMicros <= cutoffMicros;
+        });
+    }
+
+    private boolean isBeingRestored(String name) {
+        return driver.getMetadata().jobs().stream()
+                .filter(job -> !job.state().isTerminal())
+                .flatMap(job -> Stream.ofNullable(job.specification().backup()))
+                .anyMatch(options -> options.backupName().equals(name));
+    }
+
+    private CompletableFuture<?> deleteBackup(String name) {
+        return driver.readManifest(name)
+                .thenCompose(manifest -> deleteFiles(ArchiveSeries.getDirectory(name), _ -> true)
+                        .thenCompose(_ -> driver.steps()
+                                .runForEach(
+                                        IntStream.range(0, manifest.ranges().size())
+                                                .boxed()
+                                                .toList(),
+                                        MAX_PARALLEL_RANGES,
+                                        range -> deleteFiles(ArchiveSeries.getRangeDirectory(name, range), _ -> true)
+                                                .thenCompose(_ -> deleteLayers(
+                                                        manifest.ranges().get(range)))))
+                        .thenCompose(_ -> deleteFile(Manifest.getFileName(name))));
+    }
+
+    private CompletableFuture<Boolean> deleteLayers(RangeImage image) {
+        List<Layer> layers = image.layers().stream()
+                .filter(layer -> !keptLayerPrefixes.contains(layer.prefix()))
+                .toList();
+        return layers.isEmpty()
+                ? completedFuture(true)
+                : deleteFiles(
+                        layers.getFirst().getDirectory(),
+                        name -> layers.stream().anyMatch(layer -> name.startsWith(layer.prefix() + "-")));
+    }
+
+    private CompletableFuture<Boolean> deleteFiles(String directory, Predicate<String> nameFilter) {
+        return driver.listFiles(directory)
+                .thenCompose(sizesByName -> driver.steps()
+                        .runForEach(
+                                sizesByName.keySet().stream().filter(nameFilter).toList(),
+                                MAX_PARALLEL_DELETES,
+                                this::deleteFile));
+    }
+
+    private CompletableFuture<Void> deleteFile(String name) {
+        return driver.getStorage().deleteFile(driver.getOptions().location(), name);
+    }
+}

@@ -1,0 +1,133 @@
+package io.rangeview.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.format.RangeCut;
+import io.rangeview.backup.format.RangeImage;
+import io.rangeview.backup.task.Task;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.archive.ArchivedChange;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a restore creates: a backup, or a backup and its archive up to a time. See journal/design/point-in-time-restore.md.
+ *
+ * <p>Each range contributes its entries up to that time. Those can include a part of a transaction whose other parts came later. So all
+ * ranges add the parts of the transactions up to the latest such transaction's time, and repeat that until it no longer rises.
+ *
+ * @param images by range index of the backup
+ * @param cuts likewise, or empty for the backup alone
+ */
+record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, List<RangeCut> cuts) {
+    private static final int MAX_CUT_ITERATIONS = 32;
+
+    /** Every phase gets the same result, because the files that it reads never change. */
+    static CompletableFuture<RestoreSource> readSource(Driver driver) {
+        BackupOptions options = driver.getOptions();
+        return driver.readManifest(options.backupName())
+                .thenCompose(manifest -> options.restoreTimeMicros() == 0
+                        ? completedFuture(
+                                new RestoreSource(manifest.schema(), manifest.roles(), manifest.ranges(), List.of()))
+                        : driver.listRounds(options.backupName())
+                                .thenCompose(series -> findCuts(driver, manifest, series, 0, 1)));
+    }
+
+    @Nullable
+    RangeCut findCut(int range) {
+        return cuts.isEmpty() ? null : cuts.get(range);
+    }
+
+    private static CompletableFuture<RestoreSource> findCuts(
+            Driver driver, Manifest manifest, ArchiveSeries series, long transactionMicros, int iteration) {
+        long timeMicros = driver.getOptions().restoreTimeMicros();
+        ArchiveSeries.RoundName roundName =
+                timeMicros < manifest.timeMicros() ? null : series.findRound(Math.max(timeMicros, transactionMicros));
+        if (roundName == null || iteration > MAX_CUT_ITERATIONS) {
+            throw BackupException.createInvalid("the archive does not hold "
+                    + (transactionMicros == 0 ? "the changes up to " : "all logged batches that ran at ")
+                    + Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS) + "; choose another time");
+        }
+        return driver.readJsonFile(roundName.getFileName(series.backupName()), ArchiveSeries.Round.class)
+                .thenCompose(round -> runCutTasks(driver, round, transactionMicros)
+                        .thenCompose(cuts -> {
+                            long maxMicros = cuts.stream()
+                                    .mapToLong(RangeCut::maxTransactionMicros)
+                                    .max()
+                                    .orElseThrow();
+                            return maxMicros > transactionMicros
+                                    ? findCuts(driver, manifest, series, maxMicros, iteration + 1)
+                                    : readSchema(driver, manifest, cuts)
+                                            .thenCombine(
+                                                    readRoles(driver, manifest, round),
+                                                    (schema, roles) ->
+                                                            new RestoreSource(schema, roles, manifest.ranges(), cuts));
+                        }));
+    }
+
+    private static CompletableFuture<List<RangeCut>> runCutTasks(
+            Driver driver, ArchiveSeries.Round round, long transactionMicros) {
+        BackupOptions options = driver.getOptions();
+        return new RangeTasks(
+                        driver.withSeparateProgress(),
+                        round.cursors().size(),
+                        _ -> driver.listReachableMembers(),
+                        range -> new Task.FindCut(
+                                options.location(),
+                                ArchiveSeries.getRangeDirectory(options.backupName(), range),
+                                round.cursors().get(range).lastSegment(),
+                                options.restoreTimeMicros(),
+                                transactionMicros),
+                        true)
+                .runTasks()
+                .thenApply(results -> results.values().stream()
+                        .map(result -> requireNonNull(result.cut()))
+                        .toList());
+    }
+
+    /** The latest schema fits the rows of all ranges, because ids of tables and columns are never reused. */
+    private static CompletableFuture<Schema> readSchema(Driver driver, Manifest manifest, List<RangeCut> cuts) {
+        RangeCut cut = Collections.max(cuts, Comparator.comparingLong(RangeCut::schemaVersion));
+        String name = cut.schemaFileName();
+        if (name == null) {
+            return completedFuture(manifest.schema());
+        }
+        return driver.getStorage()
+                .readFile(driver.getOptions().location(), name)
+                .thenCompose(file -> driver.steps().runOnWorker(() -> {
+                    for (ArchiveSegment.Element element : ArchiveSegment.decodeFile(name, file)) {
+                        if (element.change() instanceof ArchivedChange.SchemaVersion change
+                                && change.version() == cut.schemaVersion()) {
+                            return change.decodeSchema();
+                        }
+                    }
+                    throw BackupException.createInvalid(
+                            "the archive is damaged: " + name + " lacks schema version " + cut.schemaVersion());
+                }));
+    }
+
+    private static CompletableFuture<List<Role>> readRoles(
+            Driver driver, Manifest manifest, ArchiveSeries.Round round) {
+        BackupOptions options = driver.getOptions();
+        return round.roleChangeMicros().reversed().stream()
+                .filter(micros -> micros <= options.restoreTimeMicros())
+                .findFirst()
+                .map(micros -> driver.readJsonFile(
+                                ArchiveSeries.getRoleFileName(options.backupName(), micros),
+                                ArchiveSeries.RoleVersion.class)
+                        .thenApply(ArchiveSeries.RoleVersion::roles))
+                .orElseGet(() -> completedFuture(manifest.roles()));
+    }
+}

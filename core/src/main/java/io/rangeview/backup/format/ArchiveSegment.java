@@ -1,0 +1,138 @@
+package io.rangeview.backup.format;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.image.Image;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * The name of a file with consecutive images of one range. The names link each segment to its predecessor, so the files of abandoned
+ * attempts are never read. An entry's images can span segments.
+ *
+ * <pre>
+ * content: for each image, its entry's index (varint) and leader time (8 bytes), and an {@link ArchivedChange}
+ * </pre>
+ *
+ * @param id random
+ * @param minTimeMicros of its images
+ * @param maxTransactionMicros of the transaction parts in this and all earlier segments
+ * @param schemaVersion the latest in this and all earlier segments, or 0
+ */
+public record ArchiveSegment(
+        long id, long previousId, long minTimeMicros, long maxTransactionMicros, long schemaVersion) {
+    private static final long START_ID = 0;
+    private static final Pattern FILE_NAME =
+            Pattern.compile(".*/" + String.join("-", Collections.nCopies(5, "([0-9a-f]{1,16})")) + "\\.changes");
+
+    /** Precedes the first segment after a backup, and has no file. */
+    static final ArchiveSegment START = new ArchiveSegment(START_ID, START_ID, 0, 0, 0);
+
+    /** One image of a segment. */
+    public record Element(long index, long timeMicros, ArchivedChange change) {}
+
+    public String getFileName(String directory) {
+        return "%s/%x-%x-%x-%x-%x.changes"
+                .formatted(directory, id, previousId, minTimeMicros, maxTransactionMicros, schemaVersion);
+    }
+
+    /**
+     * Returns the segments up to this one, oldest first.
+     *
+     * @throws BackupException if {@code fileNames}, the listing of {@code directory}, lacks one
+     */
+    public List<ArchiveSegment> listChain(String directory, Set<String> fileNames) {
+        Map<Long, ArchiveSegment> segmentsById = new HashMap<>();
+        fileNames.stream().map(FILE_NAME::matcher).filter(Matcher::matches).forEach(matcher -> {
+            long[] fields = IntStream.rangeClosed(1, matcher.groupCount())
+                    .mapToLong(group -> Long.parseUnsignedLong(matcher.group(group), 16))
+                    .toArray();
+            segmentsById.put(fields[0], new ArchiveSegment(fields[0], fields[1], fields[2], fields[3], fields[4]));
+        });
+        List<ArchiveSegment> chain = new ArrayList<>();
+        for (long nextId = id; nextId != START_ID; nextId = chain.getLast().previousId()) {
+            ArchiveSegment segment = segmentsById.remove(nextId);
+            if (segment == null) {
+                throw BackupException.createInvalid(
+                        "the archive is incomplete: %s/%x-*.changes is missing".formatted(directory, nextId));
+            }
+            chain.add(segment);
+        }
+        return chain.reversed();
+    }
+
+    /** Throws a {@link BackupException} if {@code file} is damaged. */
+    public static List<Element> decodeFile(String name, byte[] file) {
+        ByteReader reader = BackupFile.openFile(name, file);
+        List<Element> elements = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            elements.add(new Element(reader.readVarLong(), reader.readLong(), ArchivedChange.readFrom(reader)));
+        }
+        return elements;
+    }
+
+    /** Encodes the segment after {@code previous}. */
+    public static final class Builder {
+        private static final int INITIAL_BYTES = 16 << 10;
+
+        private final ByteWriter writer = BackupFile.startFile(INITIAL_BYTES);
+        private final long id;
+        private final long previousId;
+        private long minTimeMicros = Long.MAX_VALUE;
+        private long maxTransactionMicros;
+        private long schemaVersion;
+        private long digestDelta;
+        private int imageCount;
+
+        public Builder(ArchiveSegment previous, RandomGenerator random) {
+            this.id = random.nextLong(START_ID + 1, Long.MAX_VALUE);
+            this.previousId = previous.id();
+            this.maxTransactionMicros = previous.maxTransactionMicros();
+            this.schemaVersion = previous.schemaVersion();
+        }
+
+        public void addImage(Image image) {
+            ByteReader payload = image.payload();
+            writer.writeVarLong(image.position().index()).writeLong(image.timeMicros());
+            writer.writeRaw(payload.getArray(), payload.getPosition(), payload.getRemaining());
+            ArchivedChange change = ArchivedChange.readFrom(payload);
+            imageCount++;
+            digestDelta += change.digestDelta();
+            minTimeMicros = Math.min(minTimeMicros, image.timeMicros());
+            if (change instanceof ArchivedChange.TransactionPart part) {
+                maxTransactionMicros = Math.max(maxTransactionMicros, part.transactionMicros());
+            } else if (change instanceof ArchivedChange.SchemaVersion schema) {
+                schemaVersion = schema.version();
+            }
+        }
+
+        public int getImageCount() {
+            return imageCount;
+        }
+
+        public int getByteCount() {
+            return writer.getLength();
+        }
+
+        public long getDigestDelta() {
+            return digestDelta;
+        }
+
+        public ArchiveSegment getSegment() {
+            return new ArchiveSegment(id, previousId, minTimeMicros, maxTransactionMicros, schemaVersion);
+        }
+
+        public byte[] finishFile(String directory) {
+            return BackupFile.finishFile(getSegment().getFileName(directory), writer);
+        }
+    }
+}

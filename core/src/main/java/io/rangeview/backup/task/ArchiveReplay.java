@@ -1,0 +1,153 @@
+package io.rangeview.backup.task;
+
+import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.Layer;
+import io.rangeview.backup.format.LayerMerger;
+import io.rangeview.backup.format.RangeCut;
+import io.rangeview.backup.format.RangeImage;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.edit.PendingDelete;
+import io.rangeview.table.row.RowMutation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns the archived changes of a {@link RangeCut} into further layers of its backup's image, so that a restore loads each row once. */
+final class ArchiveReplay {
+    /** A segment is in memory as a file and decoded, beside the next file. Its rows then pass through a merger's chunks. */
+    private static final int SEGMENT_COPY_COUNT = 4;
+
+    private static final int MAX_PARALLEL_READS = 16;
+    private static final long PARALLEL_READ_BYTES = 1 << 20;
+
+    private final TaskEnvironment environment;
+    private final Steps steps;
+    private final String location;
+    private final RangeImage image;
+    private final RangeCut cut;
+    private final RowSorter sorter;
+    private final Map<Integer, Long> tableDigests;
+    private final Map<WriteId, List<PendingDelete.Remainder>> remaindersByWriteId = new LinkedHashMap<>();
+
+    /** Whether a delete that was unfinished in the backup may still be. The image does not hold its id. */
+    private boolean mayHaveImageDeletes = true;
+
+    /** {@code image} has a digest for each table to restore. */
+    ArchiveReplay(TaskEnvironment environment, Steps steps, String location, RangeImage image, RangeCut cut) {
+        this.environment = environment;
+        this.steps = steps;
+        this.location = location;
+        this.image = image;
+        this.cut = cut;
+        this.sorter = new RowSorter(environment, steps, image);
+        this.tableDigests = new HashMap<>(image.tableDigests());
+    }
+
+    /** Passes a reader of the resulting rows to {@code consumer}. It needs {@code imageHeapBytes} for the backup's own layers. */
+    CompletableFuture<TaskResult> runReader(
+            long imageHeapBytes, Function<ImageReader, CompletableFuture<TaskResult>> consumer) {
+        return steps.awaitResult(environment.storage().listFiles(location, cut.directory()))
+                .thenCompose(sizesByName -> {
+                    LongSummaryStatistics sizes = sizesByName.values().stream()
+                            .mapToLong(Long::longValue)
+                            .summaryStatistics();
+                    long heapBytes = imageHeapBytes
+                            + SEGMENT_COPY_COUNT * Math.max(0, sizes.getMax())
+                            + RowSorter.estimateHeapBytes(sizes.getSum());
+                    return environment
+                            .memory()
+                            .runTask(
+                                    heapBytes,
+                                    () -> steps.runOnWorker(() ->
+                                                    cut.lastSegment().listChain(cut.directory(), sizesByName.keySet()))
+                                            .thenCompose(chain -> replaySegments(chain, sizesByName))
+                                            .thenCompose(_ -> sorter.finishLayers())
+                                            .thenCompose(layers -> consumer.apply(new ImageReader(
+                                                    environment,
+                                                    steps,
+                                                    location,
+                                                    LayerMerger.createForRows(createImage(layers)))))
+                                            .whenComplete((_, _) -> sorter.deleteFiles()));
+                });
+    }
+
+    /** A quiet range has a small segment for each round, so several are read at once. */
+    private CompletableFuture<Boolean> replaySegments(List<ArchiveSegment> chain, Map<String, Long> sizesByName) {
+        Queue<String> remainingNames = new ArrayDeque<>(chain.stream()
+                .map(segment -> segment.getFileName(cut.directory()))
+                .toList());
+        return steps.repeatStep(() -> {
+            List<String> names = new ArrayList<>();
+            long byteCount = 0;
+            while (!remainingNames.isEmpty() && names.size() < MAX_PARALLEL_READS && byteCount < PARALLEL_READ_BYTES) {
+                names.add(remainingNames.remove());
+                byteCount += sizesByName.getOrDefault(names.getLast(), 0L);
+            }
+            return replayFiles(names)
+                    .thenCombine(environment.paceChunk(byteCount, 0), (_, _) -> !remainingNames.isEmpty());
+        });
+    }
+
+    private CompletableFuture<?> replayFiles(List<String> names) {
+        return Steps.collectResults(names.stream()
+                        .map(name -> environment.storage().readFile(location, name))
+                        .toList())
+                .thenCompose(files -> steps.runForEach(
+                        IntStream.range(0, names.size()).boxed().toList(),
+                        1,
+                        index -> steps.runOnWorker(() -> {
+                                    ArchiveSegment.decodeFile(names.get(index), files.get(index))
+                                            .forEach(this::replayElement);
+                                    return true;
+                                })
+                                .thenCompose(_ -> sorter.spillIfFull())));
+    }
+
+    private void replayElement(ArchiveSegment.Element element) {
+        if (!cut.containsEntry(element.index())) {
+            return;
+        }
+        if (element.change() instanceof ArchivedChange.RowVersion(long digestDelta, RowMutation row)) {
+            if (tableDigests.computeIfPresent(RowKeys.getTableId(row.key()), (_, digest) -> digest + digestDelta)
+                    != null) {
+                sorter.addVersion(row);
+            }
+        } else if (element.change() instanceof ArchivedChange.DeleteStep step) {
+            if (element.index() > cut.prefixIndex()) {
+                // The cut may lack the step before this one.
+                remaindersByWriteId.putIfAbsent(step.id(), step.remainders());
+            } else {
+                remaindersByWriteId.compute(
+                        step.id(), (_, _) -> step.remainders().isEmpty() ? null : step.remainders());
+                mayHaveImageDeletes &= step.hasOtherDeletes();
+            }
+        }
+    }
+
+    private RangeImage createImage(List<Layer> newLayers) {
+        List<PendingDelete.Remainder> remainders = new ArrayList<>();
+        if (mayHaveImageDeletes) {
+            remainders.addAll(new ByteReader(image.pendingDeletes()).readList(PendingDelete.Remainder::readFrom));
+        }
+        remaindersByWriteId.values().forEach(remainders::addAll);
+        return image.withContent(
+                tableDigests,
+                new ByteWriter()
+                        .writeList(remainders, PendingDelete.Remainder::writeTo)
+                        .toByteArray(),
+                Stream.concat(image.layers().stream(), newLayers.stream()).toList());
+    }
+}

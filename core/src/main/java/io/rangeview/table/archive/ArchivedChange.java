@@ -1,0 +1,94 @@
+package io.rangeview.table.archive;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.request.transaction.Position;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.edit.PendingDelete;
+import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.row.RowMutation;
+import java.util.List;
+
+/** The payload of an image in the archive's log: a tag byte, and the components. Archives store this encoding. */
+public sealed interface ArchivedChange extends Encodable {
+    int ROW_TAG = 1;
+    int PART_TAG = 2;
+    int DELETE_STEP_TAG = 3;
+    int SCHEMA_TAG = 4;
+
+    /** Returns what the change adds to the sum of the digests of the range's tables. */
+    default long digestDelta() {
+        return 0;
+    }
+
+    /** A new version of a row or partition header, without its unchanged large cells. */
+    record RowVersion(long digestDelta, RowMutation mutation) implements ArchivedChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            mutation.writeTo(writer.writeByte(ROW_TAG).writeLong(digestDelta));
+        }
+    }
+
+    /**
+     * Precedes the rows of a part of a transaction.
+     *
+     * @param transactionMicros equal in all parts, and not below the time of any of their intents
+     */
+    record TransactionPart(long transactionMicros) implements ArchivedChange {
+        /** The time of an overtaken transaction is backdated, and its rank is not. */
+        public static TransactionPart fromPosition(Position position) {
+            return new TransactionPart(
+                    position.overtakeMicros() == Position.NOT_OVERTAKEN
+                            ? position.timeMicros()
+                            : Math.min(position.rank(), position.timeMicros() + Position.MAX_BACKDATING_MICROS));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(PART_TAG).writeLong(transactionMicros);
+        }
+    }
+
+    /** Follows the rows of each step of a delete that takes several entries. The last step has no {@code remainders}. */
+    record DeleteStep(WriteId id, List<PendingDelete.Remainder> remainders, boolean hasOtherDeletes)
+            implements ArchivedChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            id.writeTo(writer.writeByte(DELETE_STEP_TAG));
+            writer.writeList(remainders, PendingDelete.Remainder::writeTo).writeBoolean(hasOtherDeletes);
+        }
+    }
+
+    /** A new schema. Its {@code digestDelta} removes the tables that the range no longer stores. */
+    record SchemaVersion(long digestDelta, long version, byte[] encodedSchema) implements ArchivedChange {
+        public Schema decodeSchema() {
+            return RangeSchema.decodeSchema(encodedSchema).getSchema();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(SCHEMA_TAG)
+                    .writeLong(digestDelta)
+                    .writeVarLong(version)
+                    .writeBytes(encodedSchema);
+        }
+    }
+
+    static ArchivedChange readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case ROW_TAG -> new RowVersion(reader.readLong(), RowMutation.readFrom(reader));
+            case PART_TAG -> new TransactionPart(reader.readLong());
+            case DELETE_STEP_TAG ->
+                new DeleteStep(
+                        WriteId.readFrom(reader),
+                        reader.readList(PendingDelete.Remainder::readFrom),
+                        reader.readBoolean());
+            case SCHEMA_TAG -> new SchemaVersion(reader.readLong(), reader.readVarLong(), reader.readBytes());
+            default -> throw new DecodingException("an archived change has the unknown tag " + tag);
+        };
+    }
+}

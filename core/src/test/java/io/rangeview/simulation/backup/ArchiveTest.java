@@ -1,0 +1,267 @@
+package io.rangeview.simulation.backup;
+
+import static io.rangeview.simulation.backup.ArchiveFixtures.getProgress;
+import static io.rangeview.simulation.backup.ArchiveFixtures.getTimeMicros;
+import static io.rangeview.simulation.backup.ArchiveFixtures.listBackupNames;
+import static io.rangeview.simulation.backup.ArchiveFixtures.markTime;
+import static io.rangeview.simulation.backup.ArchiveFixtures.restoreTable;
+import static io.rangeview.simulation.backup.ArchiveFixtures.runRestore;
+import static io.rangeview.simulation.backup.ArchiveFixtures.startArchive;
+import static io.rangeview.simulation.backup.ArchiveFixtures.waitUntilArchived;
+import static io.rangeview.simulation.backup.BackupFixtures.changeSchema;
+import static io.rangeview.simulation.backup.BackupFixtures.completeJob;
+import static io.rangeview.simulation.backup.BackupFixtures.describeRows;
+import static io.rangeview.simulation.backup.BackupFixtures.getFiles;
+import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
+import static io.rangeview.simulation.backup.BackupFixtures.listRows;
+import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.request.RowOperation;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.image.ImageLog;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchiveTest {
+    private static final long IMAGE_LOG_MAX_BYTES = 2 << 20;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(
+            1,
+            new ClusterIdentity(new UUID(0, 1), "archive", 4, 1, 3),
+            new NodeOptions(
+                    NodeOptions.DEFAULT.requestTimeout(),
+                    NodeOptions.DEFAULT.changeLogRetention(),
+                    NodeOptions.DEFAULT.changeLogMaxBytes(),
+                    IMAGE_LOG_MAX_BYTES,
+                    NodeOptions.DEFAULT.memoryBytesPerShard()),
+            ShipmentCluster.LARGE_LOG_OPTIONS);
+    private final Map<Long, List<String>> expectedRowsByMicros = new TreeMap<>();
+
+    @Test
+    void restoresSchemaAndRowsAroundTruncationAndDrop() {
+        startArchive(cluster);
+        long beforeViewMicros = writeAndMark(10, 1);
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        long beforeTruncationMicros = writeAndMark(20, 2);
+        changeSchema(cluster, getMetadata(cluster).schema().withTables(List.of(Shipments.TABLE.withId(5))));
+        long afterTruncationMicros = markTime(cluster);
+        changeSchema(cluster, getMetadata(cluster).schema().withTables(List.of()));
+        long afterDropMicros = markTime(cluster);
+        waitUntilArchived(cluster);
+
+        String name = restoreTable(cluster, beforeViewMicros);
+        assertThat(getMetadata(cluster).schema().tables())
+                .extracting(Table::name)
+                .containsExactly(name);
+        assertThat(describeRows(
+                        cluster,
+                        restoreTable(cluster, beforeTruncationMicros) + "_" + ShipmentCluster.DRIVER_VIEW.name()))
+                .hasSize(20)
+                .isEqualTo(expectedRowsByMicros.get(beforeTruncationMicros));
+        assertThat(listRows(cluster, restoreTable(cluster, afterTruncationMicros)))
+                .isEmpty();
+        assertThat(runRestore(cluster, afterDropMicros, "dropped").failure())
+                .contains("has no table freight.shipments");
+    }
+
+    @Test
+    void finishesDeleteThatWasUnfinishedAtRestoredTime() {
+        for (int firstStop = 0; firstStop < 4000; firstStop += 500) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0),
+                    1,
+                    IntStream.range(firstStop, firstStop + 500)
+                            .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, 1))
+                            .toList()));
+        }
+        startArchive(cluster);
+        cluster.waitFor(cluster.startWrite(
+                cluster.getMachine(0),
+                1,
+                List.of(new RowOperation.DeleteRange(KeyRange.ofPrefix(
+                        RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(1))))))));
+        waitUntilArchived(cluster);
+        List<Long> stepMicros = getFiles(cluster).entrySet().stream()
+                .filter(file -> file.getKey().endsWith(".changes"))
+                .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
+                .filter(element -> element.change() instanceof ArchivedChange.DeleteStep)
+                .map(ArchiveSegment.Element::timeMicros)
+                .distinct()
+                .sorted()
+                .toList();
+
+        assertThat(stepMicros).hasSizeGreaterThan(1);
+        assertThat(listRows(cluster, restoreTable(cluster, stepMicros.getFirst())))
+                .isEmpty();
+        assertThat(listRows(cluster, restoreTable(cluster, stepMicros.getFirst() - 1)))
+                .hasSize(4000);
+    }
+
+    @Test
+    void mergesSortedRunsAndDeletesThem() {
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.callNode(node -> node.getFaultInjector().setChunkDivisor(5000)));
+        startArchive(cluster);
+        writeAndMark(200, 1);
+        for (int id = 0; id < 200; id++) {
+            List<byte[]> clustering = List.of(Values.encodeInt(0));
+            RowOperation update = new RowOperation.Upsert(
+                    clustering, false, List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(id))));
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0), id, List.of(id % 3 == 0 ? new RowOperation.DeleteRow(clustering) : update)));
+        }
+        writeAndMark(150, 2);
+
+        assertMarkedTimesAreRestored();
+        assertThat(getFiles(cluster).keySet()).noneMatch(name -> name.startsWith("sort-"));
+    }
+
+    @Test
+    void catchesUpWithoutGapAfterOutageOfLocation() {
+        startArchive(cluster);
+        cluster.getCluster().getBackupStorage().setFailing(true);
+        writeAndMark(20, 1);
+        cluster.runFor(Duration.ofMinutes(2));
+        assertThat(getProgress(cluster).problem()).contains("injected failure");
+
+        cluster.getCluster().getBackupStorage().setFailing(false);
+
+        assertMarkedTimesAreRestored();
+        assertThat(getProgress(cluster).problem()).isNull();
+        assertThat(listBackupNames(cluster)).hasSize(1);
+    }
+
+    @Test
+    void reportsGapAndContinuesFromNewBackupOnceReplicasHaveTrimmedUnarchivedChanges() {
+        startArchive(cluster);
+        long beforeGapMicros = writeAndMark(20, 1);
+        waitUntilArchived(cluster);
+        cluster.getCluster().getBackupStorage().setFailing(true);
+        cluster.writeRows(cluster.getMachine(0), 40, 2, 100_000);
+        long gapMicros = markTime(cluster);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        cluster.getCluster().getBackupStorage().setFailing(false);
+        waitUntilArchived(cluster);
+        long afterGapMicros = writeAndMark(30, 3);
+
+        assertMarkedTimesAreRestored();
+        assertThat(getProgress(cluster).gapStartMicros()).isBetween(beforeGapMicros, gapMicros);
+        assertThat(getProgress(cluster).gapEndMicros()).isBetween(gapMicros, afterGapMicros);
+        assertRefusal(gapMicros, "the archive does not hold");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        ".changes, true, is missing",
+        ".changes, false, checksum",
+        ".round, false, checksum",
+        ".roles, true, is missing"
+    })
+    void refusesDamagedArchiveBeforeItChangesAnything(String suffix, boolean isDeleted, String expectedFailure) {
+        startArchive(cluster);
+        long timeMicros = writeAndMark(20, 1);
+        waitUntilArchived(cluster);
+
+        getFiles(cluster).keySet().removeIf(name -> isDeleted && name.endsWith(suffix));
+        getFiles(cluster)
+                .replaceAll((name, file) -> name.endsWith(suffix) ? Arrays.copyOf(file, file.length - 1) : file);
+
+        assertRefusal(timeMicros, expectedFailure);
+    }
+
+    @Test
+    void continuesThroughLaterBackupsAndPrunesOnlyWhatPeriodDoesNotNeed() {
+        cluster.writeRows(cluster.getMachine(0), 30, 0, 2000);
+        startArchive(cluster);
+        cluster.writeRows(cluster.getMachine(0), 10, 1, 2001);
+        String firstName = listBackupNames(cluster).getFirst();
+        takeBackup(0);
+        writeAndMark(5, 2);
+        cluster.runFor(Duration.ofSeconds(30));
+        writeAndMark(3, 3);
+
+        takeBackup(20);
+        writeAndMark(2, 4);
+
+        assertMarkedTimesAreRestored();
+        assertThat(listBackupNames(cluster)).hasSize(2);
+        assertThat(getFiles(cluster).keySet()).noneMatch(name -> name.contains(firstName));
+        assertThat(getProgress(cluster).gapEndMicros()).isZero();
+    }
+
+    @Test
+    void trimsArchivedImagesAndDeletesLogsWhenCancelled() {
+        long jobId = startArchive(cluster);
+        writeAndMark(20, 1);
+        var log = new ImageLog(
+                cluster.getMachine(0).getDisk().getBaseStore(),
+                new RangeKeyspace(getMetadata(cluster).getLayout(), 0),
+                ImageLog.ARCHIVE_LOG_ID);
+        assertThat(log.countBytes()).isPositive();
+
+        cluster.runFor(Duration.ofSeconds(100));
+        assertThat(log.countBytes()).isZero();
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.CANCELLED));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(log.findEnd()).isNull();
+    }
+
+    private long writeAndMark(int rowCount, int driver) {
+        cluster.writeRows(cluster.getMachine(0), rowCount, driver, 2000 + driver);
+        List<String> rows = describeRows(cluster, "shipments");
+        long timeMicros = markTime(cluster);
+        expectedRowsByMicros.put(timeMicros, rows);
+        return timeMicros;
+    }
+
+    private void takeBackup(long keepSeconds) {
+        String name = Manifest.createBackupName(
+                listBackupNames(cluster), Instant.EPOCH.plus(getTimeMicros(cluster), ChronoUnit.MICROS));
+        completeJob(
+                cluster, JobKind.BACKUP, BackupOptions.createForBackup(ArchiveFixtures.LOCATION, name, keepSeconds));
+    }
+
+    private void assertMarkedTimesAreRestored() {
+        waitUntilArchived(cluster);
+        expectedRowsByMicros.forEach(
+                (timeMicros, rows) -> assertThat(describeRows(cluster, restoreTable(cluster, timeMicros)))
+                        .isNotEmpty()
+                        .isEqualTo(rows));
+    }
+
+    private void assertRefusal(long timeMicros, String expectedFailure) {
+        Schema schema = getMetadata(cluster).schema();
+        assertThat(runRestore(cluster, timeMicros, "refused").failure()).contains(expectedFailure);
+        assertThat(getMetadata(cluster).schema()).isEqualTo(schema);
+    }
+}
