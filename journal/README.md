@@ -63,6 +63,7 @@ describes today's.
 - [The CQL parser and its cost](design/cql-parser.md)
 - [Matching Cassandra's write semantics](design/cassandra-compatibility.md)
 - [SELECT clauses, schema changes and the wire path](design/select-and-wire.md)
+- [Native protocol version 5, and tracing](design/protocol-version-5.md)
 - [Scans, paging and prepared statement ids](design/scans-and-prepared-statements.md)
 - [Further bounds that counted keys and not their bytes](design/count-only-bounds.md)
 - [Advertising the range map as a token ring](design/token-advertising.md)
@@ -109,6 +110,7 @@ describes today's.
 - [Thread priorities and task order](design/thread-priorities.md)
 - [The event loop's CPU time, and a regression of view lag](design/event-loop-cost.md)
 - [Fewer messages for a write, and longer turns](design/packets-and-turns.md)
+- [One RPC layer](design/rpc-layer.md)
 - [Feeds and metadata at 300 nodes](design/scaling.md)
 
 ### Operations

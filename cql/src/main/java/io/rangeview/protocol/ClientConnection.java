@@ -282,6 +282,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Returns the error after which the connection cannot continue, if there is one. */
     private @Nullable Message findFatalError(FrameHeader header) {
         if (!format.tryUseVersion(header.version())) {
+            server.versionProbes().recordRefusal(session.getClientAddress(), header.version());
             return ErrorResponses.createUnsupportedVersion(header.version());
         }
         if (header.bodyLength() < 0 || header.streamId() < 0) {

@@ -287,17 +287,28 @@ final class ClientSession {
                             + " or absent, got " + algorithm));
             return;
         }
-        responses.writeMessage(streamId, startUp(options));
+        Driver driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
+        int version = format.getEncoder().getVersion();
+        // The Python driver closes a connection if a read ends within a segment header.
+        if (version == ProtocolConstants.Version.V5
+                && server.versionProbes().tryConsumeProbe(client.address())
+                && driver == Driver.PYTHON) {
+            responses.writeMessage(
+                    streamId,
+                    ErrorResponses.createProtocolError(
+                            "Invalid or unsupported protocol version (5); the Python driver gets it only if it sets protocol_version"));
+            return;
+        }
+        responses.writeMessage(streamId, startUp(driver, options));
         format.finishNegotiation(compression);
     }
 
-    private Message startUp(Map<String, String> options) {
+    private Message startUp(Driver driver, Map<String, String> options) {
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = createClient(clientId, client.address());
         }
-        Driver driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
         requests.setDriver(driver, clientId != null);
         isJavaDriver = driver == Driver.JAVA;
         client = client.withDriverTraits(driver.getTraits());

@@ -84,6 +84,7 @@ public final class CqlServer implements AutoCloseable {
                 processor.getAuditLog(),
                 new ConnectionRegistry(),
                 new ClientOffsetCache(),
+                new VersionProbes(),
                 new Challenges(System::nanoTime),
                 new SettledSchema(System.nanoTime()),
                 InFlightUsage.createForNode(options.limits()),

@@ -13,6 +13,7 @@ record ServerContext(
         AuditLog auditLog,
         ConnectionRegistry connections,
         ClientOffsetCache clientOffsets,
+        VersionProbes versionProbes,
         Challenges challenges,
         SettledSchema settledSchema,
         InFlightUsage nodeUsage,

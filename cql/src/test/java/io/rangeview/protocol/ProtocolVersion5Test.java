@@ -16,6 +16,7 @@ import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.FrameCodec;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.Segment;
 import com.datastax.oss.protocol.internal.SegmentCodec;
 import com.datastax.oss.protocol.internal.request.Query;
@@ -144,6 +145,24 @@ class ProtocolVersion5Test {
 
             assertError(readMessage(client), ErrorCode.PROTOCOL_ERROR, "protocol version (4)");
             client.assertClosedByServer();
+        }
+    }
+
+    @Test
+    void refusesThePythonDriverOnlyWhileItNegotiates() throws IOException {
+        byte[] startup =
+                ByteBufUtil.getBytes(encodeFrame(5, new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver"))));
+        try (RawClient probe = new RawClient(cluster.getAddress(1));
+                RawClient negotiatingClient = new RawClient(cluster.getAddress(1));
+                RawClient pinnedClient = new RawClient(cluster.getAddress(1))) {
+            probe.sendBytes(RawClient.encodeHeader(0x41, 0, Opcode.OPTIONS, 0));
+            probe.readFrame();
+
+            negotiatingClient.sendBytes(startup);
+            assertError(
+                    negotiatingClient.readFrame().message, ErrorCode.PROTOCOL_ERROR, "unsupported protocol version");
+            pinnedClient.sendBytes(startup);
+            assertThat(pinnedClient.readFrame().message).isInstanceOf(Ready.class);
         }
     }
 
