@@ -112,7 +112,12 @@ public sealed interface MetadataCommand
             String name,
             @Nullable PasswordHash passwordHash,
             @Nullable Boolean canLogin,
-            @Nullable Boolean isSuperuser) implements MetadataCommand {}
+            @Nullable Boolean isSuperuser,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasLowPriority) implements MetadataCommand {
+        public AlterRole(String name, @Nullable PasswordHash passwordHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser) {
+            this(name, passwordHash, canLogin, isSuperuser, null);
+        }
+    }
 
     /** Refused for the last role with {@link Grant#CLUSTER_ADMIN}. */
     record DropRole(String name) implements MetadataCommand {}

@@ -204,6 +204,25 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public int getWriteLimit() {
+        int minLimit = Integer.MAX_VALUE;
+        for (ShardCoordinator coordinator : coordinators) {
+            minLimit = Math.min(minLimit, coordinator.getLimiter(true).getAvailableLimit());
+        }
+        return minLimit * coordinators.size();
+    }
+
+    @Override
+    public boolean areViewsLagging() {
+        for (ShardCoordinator coordinator : coordinators) {
+            if (coordinator.getEnvironment().loads().areMostRangesLagging()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public CompletableFuture<Void> write(PartitionWrite write) {
         return writeRouter.write(write);
     }

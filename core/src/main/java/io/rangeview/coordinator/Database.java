@@ -88,6 +88,16 @@ public interface Database {
         return false;
     }
 
+    /** Returns how many unfinished writes this node accepts, if each shard has the lowest limit of any. */
+    default int getWriteLimit() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Returns whether most view ranges lag by more than a queue should delay them. */
+    default boolean areViewsLagging() {
+        return false;
+    }
+
     /** Completes when a majority has synced {@code write} and the leader has applied it. It is applied at most once. */
     CompletableFuture<Void> write(PartitionWrite write);
 

@@ -46,6 +46,7 @@ public final class LoadDirectory {
     /** By descending lag. */
     private List<LaggingRange> laggingRanges = List.of();
 
+    private volatile boolean areMostRangesLagging;
     private long reportIntervalNanos = TICK_NANOS;
     private long nextReportNanos;
 
@@ -86,6 +87,7 @@ public final class LoadDirectory {
                 .values()
                 .removeIf(replayNanos -> nowNanos - replayNanos >= reportIntervalNanos + REPLAY_GRACE_NANOS);
         laggingRanges = reportsByNodeId.isEmpty() ? List.of() : findLaggingRanges(ranges);
+        areMostRangesLagging = laggingRanges.size() > ranges.size() / 2;
     }
 
     /** Returns the phase of this shard of {@code nodeId}; {@code SERVING} if it is unreachable. Any thread may call this. */
@@ -126,6 +128,11 @@ public final class LoadDirectory {
     /** Returns the highest lag of a view range, or 0 if none lags. */
     public long getMaxViewLagNanos() {
         return laggingRanges.isEmpty() ? 0 : laggingRanges.getFirst().lagNanos();
+    }
+
+    /** Returns whether more than half of all view ranges lag by more than a queue should delay them. Any thread may call this. */
+    public boolean areMostRangesLagging() {
+        return areMostRangesLagging;
     }
 
     /** Returns whether more than half of all {@code rangeCount} view ranges lag so far that they refuse writes. */

@@ -1,5 +1,7 @@
 package io.rangeview.protocol;
 
+import io.rangeview.memory.MemoryAccount;
+import java.util.function.Consumer;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
@@ -76,11 +78,12 @@ final class ClientSession {
     private final WireFormat format;
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
+    private final RequestPacer pacer;
     private final PlanMemoryQueue planMemoryQueue;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
-    private boolean isJavaDriver;
+    private Driver driver = Driver.OTHER;
     private ClientState client;
 
     ClientSession(
@@ -89,7 +92,8 @@ final class ClientSession {
             ResponseWriter responses,
             WireFormat format,
             InFlightUsage usage,
-            ReadWindow readWindow) {
+            ReadWindow readWindow,
+            Consumer<Boolean> readingSuspender) {
         this.server = server;
         this.channel = channel;
         this.loop = channel.eventLoop();
@@ -109,9 +113,11 @@ final class ClientSession {
         this.format = format;
         this.usage = usage;
         this.readWindow = readWindow;
+        MemoryAccount waitingMemory = server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_STATEMENTS);
+        this.pacer = new RequestPacer(channel, server.database(), server.activity(), waitingMemory, readingSuspender);
         this.planMemoryQueue = new PlanMemoryQueue(
                 channel,
-                server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_STATEMENTS),
+                waitingMemory,
                 server.statements()::canPrecedeWrites);
     }
 
@@ -124,7 +130,7 @@ final class ClientSession {
     }
 
     boolean isJavaDriver() {
-        return isJavaDriver;
+        return driver == Driver.JAVA;
     }
 
     boolean isRegisteredFor(String eventType) {
@@ -161,19 +167,27 @@ final class ClientSession {
 
     private void executeStatement(FrameHeader header, Message request) {
         long arrivalNanos = System.nanoTime();
-        if (request instanceof StatementRequest && server.statements().isReadOnly(request)) {
+        boolean hasLowPriority = hasLowPriority();
+        if (!hasLowPriority) {
+            server.activity().recordNormalRequest();
+        }
+        if (request instanceof StatementRequest read && server.statements().isReadOnly(request)) {
+            Pacing pacing = Pacing.classifyRead(read, hasLowPriority);
             ClientState arrivalClient = requests.startRead(request, client);
             readWindow.submitRead(
                     header.streamId(),
                     () -> pauseGuard.submitRead(
                             RequestTracker.getTimestampMicros(request),
                             pauseMicros ->
-                                    dispatchStatement(header, request, arrivalClient, arrivalNanos, pauseMicros)),
+                                    dispatchStatement(header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)),
                     cause -> {
                         requests.finishRequest(request);
                         refuseStatement(header, cause);
                     });
-        } else if (header.opcode() == ProtocolConstants.Opcode.EXECUTE
+            return;
+        }
+        Pacing pacing = Pacing.classifyWrite(request, driver, hasLowPriority);
+        if (pacing == Pacing.ORDERED && header.opcode() == ProtocolConstants.Opcode.EXECUTE
                 && server.database().refuseIfOverloaded(true)) {
             refuseStatement(header, "the node has reached its limit of unfinished writes");
         } else {
@@ -185,8 +199,14 @@ final class ClientSession {
                             RequestTracker.getTimestampMicros(request),
                             () -> usesRoleLease || server.statements().mayEvaluateTime(request),
                             pauseMicros ->
-                                    dispatchStatement(header, request, arrivalClient, arrivalNanos, pauseMicros)));
+                                    dispatchStatement(header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)));
         }
+    }
+
+    private boolean hasLowPriority() {
+        String roleName = client.roleName();
+        Role role = roleName == null ? null : server.database().getRoles().findRole(roleName, client.roleId());
+        return role != null && role.hasLowPriority();
     }
 
     private void refuseStatement(FrameHeader header, String cause) {
@@ -195,14 +215,14 @@ final class ClientSession {
     }
 
     private void dispatchStatement(
-            FrameHeader header, Message request, ClientState arrivalClient, long arrivalNanos, long pauseMicros) {
+            FrameHeader header, Message request, Pacing pacing, ClientState arrivalClient, long arrivalNanos, long pauseMicros) {
         ClientState checkedClient = pauseMicros == 0
                 ? arrivalClient
                 : arrivalClient.withOrigin(arrivalClient.origin().withSuspectedPause(pauseMicros));
         TracedRequest trace = TracedRequest.startIfRequested(header, server.database(), arrivalNanos);
         Supplier<CompletableFuture<?>> statement = () -> server.statements().dispatchRequest(request, checkedClient);
-        CompletableFuture<?> outcome = planMemoryQueue.submitRequest(
-                request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement));
+        CompletableFuture<?> outcome = pacer.submitRequest(pacing, request, header.bodyLength(), () -> planMemoryQueue.submitRequest(
+                request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
                 finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure);
@@ -287,7 +307,7 @@ final class ClientSession {
                             + " or absent, got " + algorithm));
             return;
         }
-        Driver driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
+        driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
         int version = format.getEncoder().getVersion();
         // The Python driver closes a connection if a read ends within a segment header.
         if (version == ProtocolConstants.Version.V5
@@ -299,18 +319,17 @@ final class ClientSession {
                             "Invalid or unsupported protocol version (5); the Python driver gets it only if it sets protocol_version"));
             return;
         }
-        responses.writeMessage(streamId, startUp(driver, options));
+        responses.writeMessage(streamId, startUp(options));
         format.finishNegotiation(compression);
     }
 
-    private Message startUp(Driver driver, Map<String, String> options) {
+    private Message startUp(Map<String, String> options) {
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = createClient(clientId, client.address());
         }
         requests.setDriver(driver, clientId != null);
-        isJavaDriver = driver == Driver.JAVA;
         client = client.withDriverTraits(driver.getTraits());
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;

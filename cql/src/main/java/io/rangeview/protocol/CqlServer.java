@@ -88,6 +88,7 @@ public final class CqlServer implements AutoCloseable {
                 new Challenges(System::nanoTime),
                 new SettledSchema(System.nanoTime()),
                 InFlightUsage.createForNode(options.limits()),
+                new ClientActivity(),
                 new ErrorCounters(),
                 new RequestDecoder());
         this.shardLoops = List.copyOf(shardLoops);
@@ -207,6 +208,7 @@ public final class CqlServer implements AutoCloseable {
     }
 
     private void handleTick(NodeStatusMonitor monitor) {
+        context.activity().handleTick();
         context.settledSchema().recordSchema(context.database().getMetadata().schema(), System.nanoTime());
         publishEvents(monitor.pollEvents());
         ClusterMetadata metadata = context.database().getMetadata();

@@ -57,7 +57,7 @@ final class PlanMemoryQueue {
                 return result;
             }
         }
-        int byteCount = Math.toIntExact(BYTES_PER_REQUEST + bodyLength + BYTES_PER_VALUE * countValues(request));
+        int byteCount = estimateBytes(request, bodyLength);
         if (!memory.tryReserveBytes(byteCount)) {
             return createRefusal("the node's queue for batches and large statements is full");
         }
@@ -128,8 +128,13 @@ final class PlanMemoryQueue {
                 : null;
     }
 
-    private static CompletableFuture<?> createRefusal(String cause) {
+    static CompletableFuture<?> createRefusal(String cause) {
         return CompletableFuture.failedFuture(new QueryException(QueryException.Kind.OVERLOADED, cause));
+    }
+
+    /** Returns the heap that a decoded request holds while it waits. */
+    static int estimateBytes(Message request, int bodyLength) {
+        return Math.toIntExact(BYTES_PER_REQUEST + bodyLength + BYTES_PER_VALUE * countValues(request));
     }
 
     private static int countValues(Message request) {

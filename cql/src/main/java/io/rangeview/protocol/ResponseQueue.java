@@ -36,6 +36,7 @@ final class ResponseQueue {
 
     private boolean isFlushQueued;
     private boolean isCloseRequested;
+    private boolean isReadingSuspended;
     private long submittedSliceCount;
     private long completedSliceCount;
 
@@ -103,6 +104,18 @@ final class ResponseQueue {
         }
     }
 
+    /** Stops or continues reading requests, whatever the backlog of responses. */
+    void setReadingSuspended(boolean isSuspended) {
+        if (isReadingSuspended != isSuspended) {
+            isReadingSuspended = isSuspended;
+            if (isSuspended) {
+                channel.config().setAutoRead(false);
+            } else {
+                requestFlush();
+            }
+        }
+    }
+
     /** Closes the channel once the socket has accepted everything. */
     void requestClose() {
         isCloseRequested = true;
@@ -141,7 +154,7 @@ final class ResponseQueue {
             discardBacklog();
             return;
         }
-        channel.config().setAutoRead(channel.isWritable());
+        channel.config().setAutoRead(channel.isWritable() && !isReadingSuspended);
         closeIfRequestedAndSent();
     }
 

@@ -17,5 +17,6 @@ record ServerContext(
         Challenges challenges,
         SettledSchema settledSchema,
         InFlightUsage nodeUsage,
+        ClientActivity activity,
         ErrorCounters errors,
         RequestDecoder decoder) {}

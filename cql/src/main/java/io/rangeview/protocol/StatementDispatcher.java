@@ -74,10 +74,13 @@ final class StatementDispatcher {
 
     /** Returns whether {@code request} may start before earlier writes. {@code USE} must, because a request gets its keyspace on arrival. */
     boolean canPrecedeWrites(Message request) {
-        return isReadOnly(request)
-                || (request instanceof StatementRequest statement
-                        && statement.text != null
-                        && StatementParser.isUseStatement(statement.text));
+        return isReadOnly(request) || isUseStatement(request);
+    }
+
+    static boolean isUseStatement(Message request) {
+        return request instanceof StatementRequest statement
+                && statement.text != null
+                && StatementParser.isUseStatement(statement.text);
     }
 
     /** Returns false only if {@code request} certainly evaluates no function such as {@code now()}. */

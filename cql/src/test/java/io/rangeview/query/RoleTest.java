@@ -190,7 +190,7 @@ class RoleTest {
 
         assertThat(fixture.selectRows("LIST ROLES"))
                 .containsExactly(
-                        createRow("clerk", false, true, List.of("SCHEMA ON ALL KEYSPACES", "WRITE ON ALL KEYSPACES")));
+                        createRow("clerk", false, true, List.of("SCHEMA ON ALL KEYSPACES", "WRITE ON ALL KEYSPACES"), "normal"));
         assertRefused(() -> executeAs(CLERK, "SELECT * FROM books"), Kind.UNAUTHORIZED, "READ");
         assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH SUPERUSER = true"), Kind.UNAUTHORIZED, "ADMIN");
         assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH LOGIN = true"), Kind.UNAUTHORIZED, "ADMIN");
@@ -214,9 +214,25 @@ class RoleTest {
         fixture.executeQuery("CREATE ROLE staff");
         assertThat(fixture.selectRows("LIST ROLES"))
                 .containsExactly(
-                        createRow("clerk", false, false, List.of()),
-                        createRow("porter", false, true, List.of()),
-                        createRow("staff", false, false, List.of()));
+                        createRow("clerk", false, false, List.of(), "normal"),
+                        createRow("porter", false, true, List.of(), "normal"),
+                        createRow("staff", false, false, List.of(), "normal"));
+    }
+
+    @Test
+    void priorityOutlastsOtherChangesAndOnlyASuperuserSetsIt() {
+        fixture.executeQuery("ALTER ROLE clerk WITH PRIORITY = 'LOW'");
+        fixture.executeQuery("GRANT SELECT ON ALL KEYSPACES TO clerk");
+        fixture.executeQuery("ALTER ROLE clerk WITH PASSWORD = 'x'");
+        fixture.executeQuery("CREATE ROLE loader WITH PRIORITY = 'low'");
+        fixture.executeQuery("ALTER ROLE loader WITH PRIORITY = 'normal'");
+        fixture.assertInvalid("ALTER ROLE loader WITH PRIORITY = 'high'", "'normal' or 'low'");
+        assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH PRIORITY = 'normal'"), Kind.UNAUTHORIZED, "ADMIN");
+
+        assertThat(fixture.selectRows("LIST ROLES"))
+                .containsExactly(
+                        createRow("clerk", false, true, List.of("READ ON ALL KEYSPACES"), "low"),
+                        createRow("loader", false, false, List.of(), "normal"));
     }
 
     @Test
@@ -229,8 +245,8 @@ class RoleTest {
 
         assertThat(fixture.selectRows("LIST ROLES"))
                 .containsExactly(
-                        createRow("Chief", true, true, List.of("ADMIN ON ALL KEYSPACES")),
-                        createRow("clerk", false, true, List.of()));
+                        createRow("Chief", true, true, List.of("ADMIN ON ALL KEYSPACES"), "normal"),
+                        createRow("clerk", false, true, List.of(), "normal"));
     }
 
     @ParameterizedTest

@@ -44,7 +44,7 @@ record RoleTransitions(MetadataDraft draft) {
         return changeRole(
                 command.name(),
                 role -> replaceRole(
-                        role, role.withOptions(command.passwordHash(), command.canLogin(), command.isSuperuser())));
+                        role, role.withOptions(command.passwordHash(), command.canLogin(), command.isSuperuser(), command.hasLowPriority())));
     }
 
     CommandResult dropRole(String name) {

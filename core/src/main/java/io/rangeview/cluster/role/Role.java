@@ -1,5 +1,6 @@
 package io.rangeview.cluster.role;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param isLoginDisabled negated, because the stored roles of release 0.1.0 lack it and can log in
  * @param id the metadata version that created the role, so it differs from that of each earlier role of the same name; 0
  *     before it is stored, and for roles of releases up to 0.2.0
+ * @param hasLowPriority whether its requests give way to those of other roles
  */
 public record Role(
-        String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled, long id) {
+        String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled, long id, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasLowPriority) {
     /** The name of the superuser that is not stored in the metadata. */
     public static final String BUILT_IN_SUPERUSER_NAME = "admin";
 
@@ -22,7 +24,7 @@ public record Role(
     }
 
     public Role(String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled) {
-        this(name, passwordHash, grants, isLoginDisabled, 0);
+        this(name, passwordHash, grants, isLoginDisabled, 0, false);
     }
 
     /** Creates a role that can log in. */
@@ -54,15 +56,15 @@ public record Role(
     }
 
     public Role withGrants(List<Grant> newGrants) {
-        return new Role(name, passwordHash, newGrants, isLoginDisabled, id);
+        return new Role(name, passwordHash, newGrants, isLoginDisabled, id, hasLowPriority);
     }
 
     public Role withId(long newId) {
-        return new Role(name, passwordHash, grants, isLoginDisabled, newId);
+        return new Role(name, passwordHash, grants, isLoginDisabled, newId, hasLowPriority);
     }
 
     /** Returns this role with each option that is not null. */
-    public Role withOptions(@Nullable PasswordHash newHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser) {
+    public Role withOptions(@Nullable PasswordHash newHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser, @Nullable Boolean isLowPriority) {
         List<Grant> newGrants = new ArrayList<>(grants);
         if (isSuperuser != null) {
             newGrants.remove(Grant.CLUSTER_ADMIN);
@@ -75,6 +77,6 @@ public record Role(
                 newHash == null ? passwordHash : newHash,
                 newGrants,
                 canLogin == null ? isLoginDisabled : !canLogin,
-                id);
+                id, isLowPriority == null ? hasLowPriority : isLowPriority);
     }
 }

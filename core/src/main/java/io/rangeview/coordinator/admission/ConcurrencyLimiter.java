@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Unfinished reads also count against the limit of writes. So when reads start to queue, writes give way before any read does.
  *
- * <p>Any thread may acquire permits. Only the shard's event loop calls the other methods.
+ * <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
  */
 public final class ConcurrencyLimiter {
     private static final long WINDOW_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
@@ -117,7 +117,7 @@ public final class ConcurrencyLimiter {
         }
     }
 
-    private int getAvailableLimit() {
+    public int getAvailableLimit() {
         return readLimiter == null
                 ? limit
                 : Math.max(

@@ -1,5 +1,6 @@
 package io.rangeview.simulation.load;
 
+import io.rangeview.coordinator.admission.BulkWindow;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +31,19 @@ final class SaturatedNodeTest {
 
     private int writeCount;
     private int failureCount;
+    private int runningWriteCount;
+
+    @Test
+    void serialViewReadsAreAnsweredDuringABulkLoadWithinItsWindow() {
+        ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR);
+        fillWindow(cluster, new BulkWindow(), 32, 20);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        readView(cluster, Duration.ofSeconds(20), true);
+
+        assertThat(failureCount).as("failed view reads and writes").isZero();
+        assertThat(writeCount).isGreaterThan(32);
+    }
 
     @Test
     @ExpectedFailure(message = "[failed view reads]")
@@ -184,6 +198,23 @@ final class SaturatedNodeTest {
                         .schedule(
                                 failure == null ? 0 : RETRY_DELAY.toNanos(),
                                 () -> writeRepeatedly(cluster, rowsPerWrite)));
+    }
+
+    private void fillWindow(ShipmentCluster cluster, BulkWindow window, int writerCount, int rowsPerWrite) {
+        while (runningWriteCount < writerCount && runningWriteCount * rowsPerWrite < window.getSize()) {
+            runningWriteCount++;
+            int number = writeCount++;
+            long startNanos = cluster.getSimulator().getNowNanos();
+            CompletableFuture<?> write = cluster.startWrite(
+                    cluster.getMachine(0),
+                    number % 500,
+                    IntStream.range(0, rowsPerWrite).mapToObj(stop -> createUpsert(stop, number + stop, 500)).toList());
+            countFailure(write.whenComplete((_, _) -> {
+                runningWriteCount--;
+                window.recordRequest(rowsPerWrite, cluster.getSimulator().getNowNanos() - startNanos, false, true);
+                cluster.getSimulator().schedule(0, () -> fillWindow(cluster, window, writerCount, rowsPerWrite));
+            }));
+        }
     }
 
     private void readView(ShipmentCluster cluster, Duration duration, boolean isSerial) {

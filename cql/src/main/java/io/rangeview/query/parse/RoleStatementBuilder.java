@@ -23,7 +23,7 @@ final class RoleStatementBuilder {
     private static final int MAX_PASSWORD_LENGTH = 1024;
     private static final Literal TRUE = new Literal(LiteralKind.BOOLEAN, "true");
     private static final Map<String, LiteralKind> OPTION_KINDS =
-            Map.of("password", LiteralKind.STRING, "login", LiteralKind.BOOLEAN, "superuser", LiteralKind.BOOLEAN);
+            Map.of("password", LiteralKind.STRING, "login", LiteralKind.BOOLEAN, "superuser", LiteralKind.BOOLEAN, "priority", LiteralKind.STRING);
 
     private RoleStatementBuilder() {}
 
@@ -110,13 +110,24 @@ final class RoleStatementBuilder {
             Literal value = property.constant() == null ? null : ExpressionBuilder.buildLiteral(property.constant());
             if (value == null || value.kind() != OPTION_KINDS.get(name) || options.put(name, value) != null) {
                 throw createInvalid(
-                        "the options of a role are PASSWORD = 'string', LOGIN = boolean and SUPERUSER = boolean, once each");
+                        "the options of a role are PASSWORD = 'string', LOGIN = boolean, SUPERUSER = boolean and PRIORITY = 'string', once each");
             }
         }
         return new RoleStatement.Options(
                 buildPassword(options.get("password")),
                 buildBoolean(options.get("login")),
-                buildBoolean(options.get("superuser")));
+                buildBoolean(options.get("superuser")), parseLowPriority(options.get("priority")));
+    }
+
+    private static @Nullable Boolean parseLowPriority(@Nullable Literal literal) {
+        if (literal == null) {
+            return null;
+        }
+        return switch (literal.text().toLowerCase(Locale.ROOT)) {
+            case "low" -> true;
+            case "normal" -> false;
+            default -> throw createInvalid("PRIORITY must be 'normal' or 'low'");
+        };
     }
 
     private static @Nullable Boolean buildBoolean(@Nullable Literal literal) {

@@ -12,13 +12,13 @@ import io.rangeview.schema.Values;
 import java.util.Comparator;
 import java.util.List;
 
-/** The result of {@code LIST ROLES}: Cassandra's first three columns, and the grants. */
+/** The result of {@code LIST ROLES}: Cassandra's first three columns, the grants and the priority. */
 final class RoleListing {
     static final List<ColumnSpecification> COLUMNS = List.of(
             createColumn("role", ScalarType.TEXT),
             createColumn("super", ScalarType.BOOLEAN),
             createColumn("login", ScalarType.BOOLEAN),
-            createColumn("grants", CollectionType.ofList(ScalarType.TEXT)));
+            createColumn("grants", CollectionType.ofList(ScalarType.TEXT)), createColumn("priority", ScalarType.TEXT));
 
     private RoleListing() {}
 
@@ -40,7 +40,7 @@ final class RoleListing {
                 Values.encodeText(role.name()),
                 Values.encodeBoolean(role.isSuperuser()),
                 Values.encodeBoolean(!role.isLoginDisabled()),
-                Values.encodeElements(grants));
+                Values.encodeElements(grants), Values.encodeText(role.hasLowPriority() ? "low" : "normal"));
         ByteWriter writer = new ByteWriter();
         for (byte[] value : values) {
             writer.writeInt(value.length).writeRaw(value);

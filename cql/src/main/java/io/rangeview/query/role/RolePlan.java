@@ -50,7 +50,7 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                                         alter.roleName(),
                                         hash.orElse(null),
                                         alter.options().canLogin(),
-                                        alter.options().isSuperuser()),
+                                        alter.options().isSuperuser(), alter.options().hasLowPriority()),
                                 metadata -> alter.isConditional() && metadata.findRole(alter.roleName()) == null));
             case RoleStatement.DropRole drop ->
                 submitCommand(
@@ -73,7 +73,7 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                 .thenCompose(hash -> submitCommand(
                         execution,
                         new MetadataCommand.CreateRole(
-                                defaultRole.withOptions(hash.orElse(null), options.canLogin(), options.isSuperuser())),
+                                defaultRole.withOptions(hash.orElse(null), options.canLogin(), options.isSuperuser(), options.hasLowPriority())),
                         metadata -> create.isConditional() && metadata.findRole(create.roleName()) != null));
     }
 
