@@ -140,7 +140,12 @@ final class NodeInstance {
         FeatureVersionFile versionFile = new FeatureVersionFile(directory.getPath());
         versionFile.checkIsSupported(featureVersions);
         addResource(diskMeter).startSampling();
-        directory.checkAddress(configuration.getInternodeAddress());
+        boolean hasNameMoved = directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress());
+        if (hasNameMoved) {
+            LOGGER.info("The address of {} has changed. Each peer accepts this node once it resolves that name to {}", configuration.hostName(), configuration.address().getHostAddress());
+        } else {
+            directory.checkAddress(configuration.getInternodeAddress());
+        }
         Set<InetSocketAddress> originalAddresses = readOriginalAddresses();
         NodeIdentity identity = directory.loadIdentity(clusterIdentity.clusterId());
         PeerRecord peerRecord = new PeerRecord(configuration.clusterDirectory(), identity.nodeId());
@@ -169,7 +174,7 @@ final class NodeInstance {
                 SocketProvider.selectFastest(),
                 failStop);
         openResources.push(() -> shutDownRuntime(runtime));
-        InternodeServer internodeServer = bindInternodeServer(runtime, security);
+        InternodeServer internodeServer = bindInternodeServer(runtime, security, hasNameMoved);
         checkPortIsFree("admin_port", configuration.adminPort());
         checkPortIsFree("cql_port", configuration.cqlPort());
 
@@ -185,6 +190,7 @@ final class NodeInstance {
         openResources.push(() -> storage.awaitStores().setWaitsForSpace(false));
         storage.requireLogSegment(identity.hasStarted());
         directory.markStarted(identity, configuration.getInternodeAddress());
+        directory.recordHostName(configuration.hostName());
         addResource(new RangeStoreSalvage(
                         new StoreRecovery(directory.getPath()),
                         new RangeLayout(clusterIdentity.rangeCount()),
@@ -245,8 +251,9 @@ final class NodeInstance {
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));
         }
-        if (origin.isCopied() && awaitUnlessStopped(awaitMetadataLeader(node))) {
+        if (origin.isCopied() && !directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress()) && awaitUnlessStopped(awaitMetadataLeader(node))) {
             directory.recordLocation(identity.clusterId(), configuration.getInternodeAddress());
+            directory.recordHostName(configuration.hostName());
         }
         StopReason reason = stopSignal.join();
         adapter.setCqlServer(null);
@@ -310,19 +317,19 @@ final class NodeInstance {
         return !stopSignal.isDone();
     }
 
-    private InternodeServer bindInternodeServer(NettyRuntime runtime, @Nullable NodeSecurity security) {
+    private InternodeServer bindInternodeServer(NettyRuntime runtime, @Nullable NodeSecurity security, boolean hasNameMoved) {
         InetSocketAddress address = configuration.getInternodeAddress();
         TransportOptions options = new TransportOptions(
                 clusterIdentity.clusterId(),
                 address,
                 configuration.memory().getInternodeQueueBytes(),
                 security == null ? null : security.internode(),
-                () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()));
+                () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()), configuration.listenAddress(), hasNameMoved ? configuration.hostName() : "");
         InternodeServer server = new InternodeServer(runtime, options);
         try {
             server.bindPort();
         } catch (IOException exception) {
-            throw createBindFailure("internode_port", address, exception);
+            throw createBindFailure("internode_port", getAddress(address.getPort()), exception);
         }
         return server;
     }
@@ -446,7 +453,7 @@ final class NodeInstance {
     }
 
     private InetSocketAddress getAddress(int port) {
-        return new InetSocketAddress(configuration.address(), port);
+        return new InetSocketAddress(configuration.listenAddress(), port);
     }
 
     private static ConfigurationException createBindFailure(String key, InetSocketAddress address, IOException cause) {

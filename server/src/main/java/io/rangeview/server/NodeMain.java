@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import java.security.Security;
 import io.rangeview.runtime.HugePages;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.ConfigurationFile;
@@ -12,6 +13,9 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        // The JDK would hide a peer's new address for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         try {
             if (arguments.length != 1) {
                 throw new ConfigurationException("expected one argument, the configuration file");

@@ -1,5 +1,6 @@
 package io.rangeview.transport.netty;
 
+import java.net.InetAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.codec.ByteReader;
@@ -38,6 +39,7 @@ final class ConnectionManager implements Connection.Listener {
     private final SendBudget sendBudget;
     private final SendBudget bulkBudget;
     private final Dialer dialer;
+    private final NameVerifier nameVerifier;
     private final RefusalLog refusalLog = new RefusalLog();
     private final Set<Connection> openConnections = new LinkedHashSet<>();
     private TrafficFilter filter = TrafficFilter.NONE;
@@ -60,11 +62,12 @@ final class ConnectionManager implements Connection.Listener {
                 runtime.nodeId(),
                 runtime.incarnation(),
                 options.listenAddress(),
-                FeatureVersions.SUPPORTED);
+                FeatureVersions.SUPPORTED, options.claimedName());
+        this.nameVerifier = new NameVerifier(loop);
         this.sendBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount());
         this.bulkBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount() / 2);
         this.dialer = new Dialer(
-                loop, options.listenAddress(), preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);
+                loop, options, preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);
     }
 
     void setPeerAddresses(List<InetSocketAddress> addresses) {
@@ -97,7 +100,8 @@ final class ConnectionManager implements Connection.Listener {
         String mismatch = findMismatch(peer);
         boolean isAccepted = mismatch == null
                 && !filter.blocksConnection(peer.listenAddress().getAddress())
-                && !isRedundant(connection);
+                && !isRedundant(connection)
+                && verifyClaimedName(connection, peer);
         if (!connection.isInitiator() && (isAccepted || !isSameCluster(peer) || !sharesFeatureVersion(peer))) {
             // A node of another cluster or version gets the reply too, so that its log can name the cause.
             connection.sendFrameNow(FrameWriter.HELLO_TYPE, createHello());
@@ -210,6 +214,20 @@ final class ConnectionManager implements Connection.Listener {
                     + existing.getPeer().listenAddress() + "; a data directory must not be copied to a second node";
         }
         return null;
+    }
+
+    private boolean verifyClaimedName(Connection connection, Hello peer) {
+        if (peer.claimedName().isEmpty()) {
+            return true;
+        }
+        List<InetAddress> addresses = nameVerifier.findAddresses(peer.claimedName());
+        boolean ownsName = addresses != null && addresses.contains(peer.listenAddress().getAddress());
+        if (!ownsName && addresses != null) {
+            refusalLog.logRefusal(connection.getSocket(), "it claims that node " + peer.nodeId() + " has moved to " + peer.listenAddress().getHostString()
+                    + ", but its name " + peer.claimedName() + " resolves to " + addresses.stream().map(InetAddress::getHostAddress).toList()
+                    + " here. It is a copy, or the DNS record is not current yet");
+        }
+        return ownsName;
     }
 
     /** Returns whether a working connection to the same process exists and takes precedence. */

@@ -29,7 +29,7 @@ final class Dialer {
     }
 
     private final NettyEventLoop loop;
-    private final InetSocketAddress listenAddress;
+    private final TransportOptions options;
     private final Preamble preamble;
     private final Predicate<InetSocketAddress> isConnectionNeeded;
     private final BiConsumer<Channel, Preamble> preambleHandler;
@@ -37,12 +37,12 @@ final class Dialer {
 
     Dialer(
             NettyEventLoop loop,
-            InetSocketAddress listenAddress,
+            TransportOptions options,
             Preamble preamble,
             Predicate<InetSocketAddress> isConnectionNeeded,
             BiConsumer<Channel, Preamble> preambleHandler) {
         this.loop = loop;
-        this.listenAddress = listenAddress;
+        this.options = options;
         this.preamble = preamble;
         this.isConnectionNeeded = isConnectionNeeded;
         this.preambleHandler = preambleHandler;
@@ -51,7 +51,7 @@ final class Dialer {
     void setAddresses(List<InetSocketAddress> addresses) {
         targets.keySet().retainAll(Set.copyOf(addresses));
         for (InetSocketAddress address : addresses) {
-            if (!address.equals(listenAddress) && targets.putIfAbsent(address, new Target()) == null) {
+            if (!address.equals(options.listenAddress()) && targets.putIfAbsent(address, new Target()) == null) {
                 loop.execute(() -> connectIfNeeded(address));
             }
         }
@@ -105,6 +105,6 @@ final class Dialer {
                         socket.pipeline().addLast(new PreambleDecoder(reply -> preambleHandler.accept(socket, reply)));
                     }
                 })
-                .connect(address, new InetSocketAddress(listenAddress.getAddress(), 0));
+                .connect(address, new InetSocketAddress(options.bindAddress(), 0));
     }
 }

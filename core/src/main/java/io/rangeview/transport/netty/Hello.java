@@ -10,7 +10,11 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.UUID;
 
-/** The first frame in each direction of a connection: who the sender is. A later release may append fields. */
+/**
+ * The first frame in each direction of a connection: who the sender is. A later release may append fields.
+ *
+ * @param claimedName see {@link TransportOptions#claimedName}. It is omitted if it is empty and no field follows
+ */
 record Hello(
         UUID clusterId,
         int shardCount,
@@ -18,11 +22,16 @@ record Hello(
         long nodeId,
         long incarnation,
         InetSocketAddress listenAddress,
-        FeatureVersions featureVersions)
+        FeatureVersions featureVersions,
+        String claimedName)
         implements Encodable {
 
-    static final int MAX_BYTES = 256;
+    static final int MAX_BYTES = 512;
     private static final int MAX_PORT = 65_535;
+
+    Hello(UUID clusterId, int shardCount, int shardIndex, long nodeId, long incarnation, InetSocketAddress listenAddress, FeatureVersions featureVersions) {
+        this(clusterId, shardCount, shardIndex, nodeId, incarnation, listenAddress, featureVersions, "");
+    }
 
     static Hello readFrom(ByteReader reader) {
         return new Hello(
@@ -32,7 +41,7 @@ record Hello(
                 reader.readLong(),
                 reader.readLong(),
                 readAddress(reader),
-                FeatureVersions.readFrom(reader));
+                FeatureVersions.readFrom(reader), reader.hasRemaining() ? reader.readString() : "");
     }
 
     @Override
@@ -46,10 +55,13 @@ record Hello(
                 .writeBytes(listenAddress.getAddress().getAddress())
                 .writeVarLong(listenAddress.getPort());
         featureVersions.writeTo(writer);
+        if (!claimedName.isEmpty()) {
+            writer.writeString(claimedName);
+        }
     }
 
     Hello withFeatureVersions(FeatureVersions versions) {
-        return new Hello(clusterId, shardCount, shardIndex, nodeId, incarnation, listenAddress, versions);
+        return new Hello(clusterId, shardCount, shardIndex, nodeId, incarnation, listenAddress, versions, claimedName);
     }
 
     private static InetSocketAddress readAddress(ByteReader reader) {

@@ -59,7 +59,7 @@ public final class InternodeServer {
                         socket.pipeline().addLast(new PreambleDecoder(preamble -> moveToShard(socket, preamble)));
                     }
                 })
-                .bind(options.listenAddress())
+                .bind(options.bindAddress(), options.listenAddress().getPort())
                 .awaitUninterruptibly();
         if (!bindResult.isSuccess()) {
             throw new IOException(bindResult.cause().getMessage(), bindResult.cause());

@@ -1,5 +1,6 @@
 package io.rangeview.transport.netty;
 
+import java.net.InetAddress;
 import io.netty.handler.ssl.SslContext;
 import io.rangeview.codec.FeatureVersions;
 import java.net.InetSocketAddress;
@@ -10,20 +11,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a node's transports.
  *
- * @param listenAddress its IP address is also the source address of outgoing connections
+ * @param listenAddress where peers reach the node
  * @param maxQueuedBytes the send queues of all shards and peers share this limit, and their bulk queues half as much
  * @param tls null for plain TCP
  * @param featureVersions those of the build, from the active one on. Called on every event loop
+ * @param bindAddress the local address of the port and of outgoing connections; may be the wildcard address
+ * @param claimedName the DNS name that a peer must resolve to {@code listenAddress} before it accepts the node. Empty if the node is
+ *     at the address that its data directory records
  */
 public record TransportOptions(
         UUID clusterId,
         InetSocketAddress listenAddress,
         long maxQueuedBytes,
         @Nullable TlsContexts tls,
-        Supplier<FeatureVersions> featureVersions) {
+        Supplier<FeatureVersions> featureVersions, InetAddress bindAddress, String claimedName) {
     public TransportOptions(
             UUID clusterId, InetSocketAddress listenAddress, long maxQueuedBytes, @Nullable TlsContexts tls) {
-        this(clusterId, listenAddress, maxQueuedBytes, tls, () -> FeatureVersions.SUPPORTED);
+        this(clusterId, listenAddress, maxQueuedBytes, tls, () -> FeatureVersions.SUPPORTED, listenAddress.getAddress(), "");
     }
 
     /** Mutual TLS: both contexts present the node's certificate and require one from the peer. */

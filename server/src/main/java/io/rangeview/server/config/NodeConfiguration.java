@@ -1,5 +1,8 @@
 package io.rangeview.server.config;
 
+import java.util.ArrayList;
+import java.util.Locale;
+import io.netty.util.NetUtil;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.NodeOptions;
@@ -17,6 +20,9 @@ import java.util.Map;
  * The validated settings of one node. {@code docs/configuration.md} describes each key.
  *
  * @param clusterDirectory the output of {@code init}: the cluster's identity and credentials
+ * @param address where peers and clients reach the node
+ * @param hostName the DNS name that {@code address} was resolved from, or empty
+ * @param listenAddress the local address of all sockets; may be the wildcard address
  * @param dnsNames for the certificate that the node issues itself
  * @param machine nodes with the same value share a failure domain
  * @param maxEventLoopCount the node uses fewer if the cluster has fewer shards
@@ -30,6 +36,8 @@ public record NodeConfiguration(
         Path clusterDirectory,
         Path dataDirectory,
         InetAddress address,
+        String hostName,
+        InetAddress listenAddress,
         List<String> dnsNames,
         String site,
         String rack,
@@ -77,7 +85,9 @@ public record NodeConfiguration(
      */
     public static NodeConfiguration parseSettings(Map<String, ?> settings, Path baseDirectory) {
         SettingReader reader = new SettingReader(settings);
-        InetAddress address = resolveAddress("address", reader.readString("address", "127.0.0.1"));
+        String host = reader.readString("address", "127.0.0.1");
+        InetAddress address = resolveAddress("address", host);
+        InetAddress listenAddress = resolveHost("listen_address", reader.readString("listen_address", address.getHostAddress()));
         int internodePort = reader.readInt("internode_port", DEFAULT_INTERNODE_PORT, 1, MAX_PORT);
         NodeConfiguration configuration = new NodeConfiguration(
                 baseDirectory
@@ -87,6 +97,8 @@ public record NodeConfiguration(
                         .resolve(reader.readString("data_directory", "data"))
                         .normalize(),
                 address,
+                NetUtil.createByteArrayFromIpAddressString(host) == null ? host.toLowerCase(Locale.ROOT) : "",
+                listenAddress,
                 reader.readStringList("dns_names"),
                 reader.readString("site", NodeInfo.DEFAULT_SITE),
                 reader.readString("rack", "rack1"),
@@ -94,9 +106,7 @@ public record NodeConfiguration(
                 internodePort,
                 reader.readInt("cql_port", DEFAULT_CQL_PORT, 1, MAX_PORT),
                 reader.readInt("admin_port", DEFAULT_ADMIN_PORT, 1, MAX_PORT),
-                reader.readStringList("seeds").stream()
-                        .map(seed -> parseSeed(seed, internodePort))
-                        .toList(),
+                parseSeeds(reader.readStringList("seeds"), new InetSocketAddress(address, internodePort)),
                 MemoryBudget.parseSize(reader.readString("memory", "1g"))
                         .withExtraRowCacheBytes(reader.readByteCount("extra_row_cache_memory", 0)),
                 reader.readInt(
@@ -114,7 +124,7 @@ public record NodeConfiguration(
                 reader.readByteCount("change_stream_max_size", NodeOptions.DEFAULT.imageLogMaxBytes()),
                 reader.readDuration("undrop_retention", NodeOptions.DEFAULT.undropRetention()),
                 reader.readByteCount("range_store_min_size", RocksStores.DEFAULT_MIN_RANGE_BYTES),
-                reader.readBoolean("require_credentials", !address.isLoopbackAddress()),
+                reader.readBoolean("require_credentials", !address.isLoopbackAddress() || !listenAddress.isLoopbackAddress()),
                 reader.readBoolean("disk_is_never_restored", false),
                 reader.readBoolean("leader_routing", false),
                 reader.readBoolean("fault_injection", false),
@@ -124,9 +134,11 @@ public record NodeConfiguration(
     }
 
     public NodeConfiguration {
-        if (!address.isLoopbackAddress() && !requiresCredentials) {
+        for (InetAddress exposedAddress : List.of(address, listenAddress)) {
+        if (!exposedAddress.isLoopbackAddress() && !requiresCredentials) {
             throw new ConfigurationException("require_credentials cannot be false, because address "
-                    + address.getHostAddress() + " is not a loopback address");
+                    + exposedAddress.getHostAddress() + " is not a loopback address");
+        }
         }
         if (internodePort == cqlPort || internodePort == adminPort || cqlPort == adminPort) {
             throw new ConfigurationException("internode_port, cql_port and admin_port must differ, got " + internodePort
@@ -147,6 +159,26 @@ public record NodeConfiguration(
         }
     }
 
+    /** A stopped machine can lose its DNS record, so an unknown host is an error only if no other node is known. */
+    private static List<InetSocketAddress> parseSeeds(List<String> seeds, InetSocketAddress ownAddress) {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        ConfigurationException unknownHost = null;
+        for (String seed : seeds) {
+            try {
+                addresses.add(parseSeed(seed, ownAddress.getPort()));
+            } catch (ConfigurationException exception) {
+                if (!(exception.getCause() instanceof UnknownHostException)) {
+                    throw exception;
+                }
+                unknownHost = exception;
+            }
+        }
+        if (unknownHost != null && addresses.stream().allMatch(ownAddress::equals)) {
+            throw unknownHost;
+        }
+        return List.copyOf(addresses);
+    }
+
     /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */
     private static InetSocketAddress parseSeed(String seed, int defaultPort) {
         int colonIndex = seed.lastIndexOf(':');
@@ -159,12 +191,16 @@ public record NodeConfiguration(
     }
 
     private static InetAddress resolveAddress(String key, String host) {
+        InetAddress address = resolveHost(key, host);
+        if (address.isAnyLocalAddress() || address.isMulticastAddress()) {
+            throw new ConfigurationException(key + " must name one network interface, got '" + host + "'");
+        }
+        return address;
+    }
+
+    private static InetAddress resolveHost(String key, String host) {
         try {
-            InetAddress address = InetAddress.getByName(host);
-            if (address.isAnyLocalAddress() || address.isMulticastAddress()) {
-                throw new ConfigurationException(key + " must name one network interface, got '" + host + "'");
-            }
-            return address;
+            return InetAddress.getByName(host);
         } catch (UnknownHostException exception) {
             throw new ConfigurationException(key + " has the unknown host '" + host + "'", exception);
         }

@@ -179,9 +179,12 @@ public final class CredentialFiles {
 
     private static void checkOwnerOnlyAccess(Path file) throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-        if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
+        // A secret mount belongs to root, and grants access to the node's user through the group.
+        boolean isSecretMount = permissions.equals(PosixFilePermissions.fromString("r--r-----"))
+                && Files.getAttribute(file, "unix:uid").equals(0);
+        if (!isSecretMount && !PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
             throw new ConfigurationException(file + " has the permissions " + PosixFilePermissions.toString(permissions)
-                    + ", but only its owner may have access; run chmod 600 on it");
+                    + ", but only its owner may have access; run chmod 600 on it. A secret mount may instead have the owner root and mode 0440");
         }
     }
 

@@ -145,6 +145,20 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns whether these files, and no copy of them, have run under {@code hostName} at another IP address. The recorded address then
+     * stays, so that the peers verify the name at every start: a snapshot of the disk passes this check.
+     */
+    public boolean hasNameMoved(String hostName, InetSocketAddress address) {
+        NodeLocation location = hasEntry(IDENTITY_FILE) ? readIdentity().location() : null;
+        return location != null
+                && !hostName.isEmpty()
+                && location.hostName().equals(hostName)
+                && !location.address().equals(address)
+                && location.address().getPort() == address.getPort()
+                && location.directoryBirthMillis() == readBirthMillis();
+    }
+
     /** Returns whether the files of a started node were copied since {@code identity} recorded its location. */
     public boolean isCopied(NodeIdentity identity) {
         NodeLocation location = identity.location();
@@ -198,14 +212,23 @@ public final class DataDirectory implements AutoCloseable {
     /** Records that the log and both stores exist, and the location if none is recorded. */
     public void markStarted(NodeIdentity identity, InetSocketAddress address) {
         if (!identity.hasStarted() || identity.location() == null) {
-            writeIdentity(identity.clusterId(), identity, true, address);
+            writeIdentity(identity.clusterId(), identity, true, new NodeLocation(address, readBirthMillis(), ""));
         }
     }
 
     /** Records that this directory is the current one of its node, which runs at {@code address} in the cluster. */
     public void recordLocation(UUID clusterId, InetSocketAddress address) {
         NodeIdentity identity = readIdentity();
-        writeIdentity(clusterId, identity, identity.hasStarted(), address);
+        writeIdentity(clusterId, identity, identity.hasStarted(), new NodeLocation(address, readBirthMillis(), ""));
+    }
+
+    /** Adds {@code hostName}, which may be empty, to the recorded location. */
+    public void recordHostName(String hostName) {
+        NodeIdentity identity = readIdentity();
+        NodeLocation location = identity.location();
+        if (location != null && !location.hostName().equals(hostName)) {
+            writeIdentity(identity.clusterId(), identity, identity.hasStarted(), new NodeLocation(location.address(), location.directoryBirthMillis(), hostName));
+        }
     }
 
     /** Records durably that the content must never be served again. The log and the stores may still be open. */
@@ -249,8 +272,7 @@ public final class DataDirectory implements AutoCloseable {
         return identity;
     }
 
-    private void writeIdentity(UUID clusterId, NodeIdentity identity, boolean hasStarted, InetSocketAddress address) {
-        NodeLocation location = new NodeLocation(address, readBirthMillis());
+    private void writeIdentity(UUID clusterId, NodeIdentity identity, boolean hasStarted, NodeLocation location) {
         NodeIdentity updated =
                 new NodeIdentity(clusterId, identity.nodeId(), identity.isFounder(), hasStarted, location);
         writeFile(IDENTITY_FILE, updated.toBytes());

@@ -9,17 +9,18 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 
 /**
- * Where a node last ran: {@code [IP address bytes][port:4][directoryBirthMillis:8]}. A start anywhere else shows that the
+ * Where a node last ran: {@code [IP address bytes][port:4][directoryBirthMillis:8][hostName, unless empty]}. A start anywhere else shows that the
  * data directory was copied or moved.
  *
  * @param address the internode address
  * @param directoryBirthMillis the birth time of the data directory's lock file, which a file copy does not preserve
+ * @param hostName the DNS name under which the node ran at {@code address}, or empty
  */
-public record NodeLocation(InetSocketAddress address, long directoryBirthMillis) {
+public record NodeLocation(InetSocketAddress address, long directoryBirthMillis, String hostName) {
     static NodeLocation readFrom(ByteReader reader) {
         try {
             InetAddress host = InetAddress.getByAddress(reader.readBytes());
-            return new NodeLocation(new InetSocketAddress(host, reader.readInt()), reader.readLong());
+            return new NodeLocation(new InetSocketAddress(host, reader.readInt()), reader.readLong(), reader.hasRemaining() ? reader.readString() : "");
         } catch (UnknownHostException exception) {
             throw new DecodingException("the identity file holds an invalid IP address", exception);
         }
@@ -34,5 +35,8 @@ public record NodeLocation(InetSocketAddress address, long directoryBirthMillis)
         writer.writeBytes(address.getAddress().getAddress())
                 .writeInt(address.getPort())
                 .writeLong(directoryBirthMillis);
+        if (!hostName.isEmpty()) {
+            writer.writeString(hostName);
+        }
     }
 }

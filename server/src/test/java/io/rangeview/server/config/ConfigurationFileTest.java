@@ -79,6 +79,7 @@ class ConfigurationFileTest {
             {rack: a, rack: b}                               | line 1: found duplicate key rack
             address: 0.0.0.0                                 | address must name one network interface
             {address: 192.0.2.1, require_credentials: false} | require_credentials cannot be false
+            {listen_address: 0.0.0.0, require_credentials: false} | address 0.0.0.0 is not a loopback address
             cql_port: 70000                                  | cql_port must be an integer from 1 to 65535
             cql_port: 7000                                   | must differ
             memory: 1024                                     | memory must be a size
