@@ -89,6 +89,7 @@ describes today's.
 
 - [Admission control](design/admission-control.md)
 - [Admission at the range](design/local-admission.md)
+- [Backpressure and priorities for clients](design/client-backpressure.md)
 - [One statement exhausted the heap of all replicas](design/apply-memory.md)
 - [One tree of memory accounts](design/memory-accounts.md)
 - [Larger apply batches on followers](design/apply-pacing.md)
@@ -107,6 +108,7 @@ describes today's.
 - [The figures of commit 2a0f581](design/speed-after-0.1.0.md)
 - [Shapes other than `nilo`](design/breadth.md)
 - [Threading model and transport](design/threading-model.md)
+- [Changing machines](design/changing-machines.md)
 - [Thread priorities and task order](design/thread-priorities.md)
 - [The event loop's CPU time, and a regression of view lag](design/event-loop-cost.md)
 - [Fewer messages for a write, and longer turns](design/packets-and-turns.md)

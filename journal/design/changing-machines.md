@@ -15,8 +15,6 @@ address, which a pod gets at every restart.
 Shards on one loop also share its worker pools and its turn pacer. With a pool for each shard, every shard would wake a worker of its own, and
 wake-ups are [the main cost](threading-model.md). Connections, proofs and message batches still follow the shard count.
 
-LOOP_FIGURES
-
 ## Addresses
 
 A moved node and a copy [have the same files](../bugs/membership/copied-clusters.md), so something outside them must say which one is the node.

@@ -9,7 +9,7 @@ import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.AddressPrefix;
-import io.rangeview.server.config.ConfigurationFile;
+import io.rangeview.codec.Json;
 import io.rangeview.server.config.NodeConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -81,20 +81,25 @@ class AddressChangeIT {
 
         writeHostsFiles(NODE_NUMBERS, 1, 2, 4);
         waitForLogText(3, "Serving CQL");
-        assertThat(awaitNodeIdsByAddress(4)).hasSize(3).containsEntry(addressPrefix + 4, originalIds.get(addressPrefix + 3));
+        assertThat(awaitNodeIdsByAddress(4))
+                .hasSize(3)
+                .containsEntry(addressPrefix + 4, originalIds.get(addressPrefix + 3));
         executeStatements(4, "INSERT INTO k.t (id) VALUES ('second')");
 
         stopNodes(NODE_NUMBERS);
         writeHostsFiles(NODE_NUMBERS, 2, 1, 5);
         startNodes(NODE_NUMBERS);
-        assertThat(awaitNodeIdsByAddress(2)).hasSize(3).containsEntry(addressPrefix + 2, originalIds.get(addressPrefix + 1));
+        assertThat(awaitNodeIdsByAddress(2))
+                .hasSize(3)
+                .containsEntry(addressPrefix + 2, originalIds.get(addressPrefix + 1));
         assertThat(awaitNodeIdsByAddress(5).values()).containsExactlyInAnyOrderElementsOf(originalIds.values());
         assertThat(executeStatements(5, "SELECT id FROM k.t")).contains("first", "second");
 
         stopNodes(List.of(3));
         Path dataDirectory = directory.resolve("data3");
         Path originalDirectory = Files.move(dataDirectory, directory.resolve("original"));
-        Launcher.runProcess(new ProcessBuilder("cp", "-r", originalDirectory.toString(), dataDirectory.toString())).assertSuccess();
+        Launcher.runProcess(new ProcessBuilder("cp", "-r", originalDirectory.toString(), dataDirectory.toString()))
+                .assertSuccess();
         writeHostsFiles(NODE_NUMBERS, 2, 1, 4);
         assertThat(launchNode(3).waitFor(ProcessCluster.TIMEOUT)).isTrue();
         assertThat(readLog(3)).contains("belongs to the node at");
@@ -133,14 +138,14 @@ class AddressChangeIT {
         assertThat(readLog(1)).contains("the owner root and mode 0440");
     }
 
-    private void writeConfiguration(int number, Map<String, Object> extraSettings) {
+    private void writeConfiguration(int number, Map<String, Object> extraSettings) throws IOException {
         Map<String, Object> settings = new HashMap<>(extraSettings);
         settings.put("address", "db" + number + ".test");
         settings.put("rack", "rack" + number);
         settings.put("data_directory", "data" + number);
         settings.put("memory", "512m");
         settings.put("request_timeout", "8s");
-        ConfigurationFile.writeSettings(directory.resolve(number + ".yaml"), settings);
+        Files.write(directory.resolve(number + ".yaml"), Json.encode(settings));
     }
 
     /** Makes each of {@code nodeNumbers} resolve the names of nodes 1, 2 and so on to the addresses that end with {@code lastOctets}. */
@@ -189,16 +194,20 @@ class AddressChangeIT {
     private void stopNodes(List<Integer> nodeNumbers) throws InterruptedException {
         nodeNumbers.forEach(number -> processesByNodeNumber.get(number).destroy());
         for (int number : nodeNumbers) {
-            assertThat(processesByNodeNumber.get(number).waitFor(ProcessCluster.TIMEOUT)).isTrue();
+            assertThat(processesByNodeNumber.get(number).waitFor(ProcessCluster.TIMEOUT))
+                    .isTrue();
         }
     }
 
     private void waitForLogText(int number, String text) throws InterruptedException {
-        new Poller(new PrintWriter(Writer.nullWriter())).waitUntil("node " + number + " logs '" + text + "'", ProcessCluster.TIMEOUT, () -> {
-            String log = readLog(number);
-            assertThat(processesByNodeNumber.get(number).isAlive()).as("the node runs: %s", log).isTrue();
-            return log.contains(text) ? Optional.empty() : Optional.of(log);
-        });
+        new Poller(new PrintWriter(Writer.nullWriter()))
+                .waitUntil("node " + number + " logs '" + text + "'", ProcessCluster.TIMEOUT, () -> {
+                    String log = readLog(number);
+                    assertThat(processesByNodeNumber.get(number).isAlive())
+                            .as("the node runs: %s", log)
+                            .isTrue();
+                    return log.contains(text) ? Optional.empty() : Optional.of(log);
+                });
     }
 
     private String readLog(int number) {
@@ -210,7 +219,11 @@ class AddressChangeIT {
     }
 
     private ClusterClient createClient(int lastOctet) {
-        return new ClusterClient(addressPrefix + lastOctet, NodeConfiguration.DEFAULT_ADMIN_PORT, null, new PrintWriter(Writer.nullWriter()));
+        return new ClusterClient(
+                addressPrefix + lastOctet,
+                NodeConfiguration.DEFAULT_ADMIN_PORT,
+                null,
+                new PrintWriter(Writer.nullWriter()));
     }
 
     private Map<String, Long> awaitNodeIdsByAddress(int lastOctet) throws InterruptedException {
@@ -219,6 +232,8 @@ class AddressChangeIT {
     }
 
     private String executeStatements(int lastOctet, String statements) throws IOException, InterruptedException {
-        return Launcher.runCommand("shell", "--host", addressPrefix + lastOctet, "-e", statements).assertSuccess().output();
+        return Launcher.runCommand("shell", "--host", addressPrefix + lastOctet, "-e", statements)
+                .assertSuccess()
+                .output();
     }
 }

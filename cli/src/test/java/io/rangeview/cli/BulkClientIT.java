@@ -24,23 +24,30 @@ class BulkClientIT {
     @Test
     void loadsBatchesBeyondTheCoordinatorLimitWithoutAnError() throws Exception {
         assumeTrue(DriverScript.isPythonDriverInstalled(), "python3-cassandra is not installed");
-        Path script = Path.of(BulkClientIT.class.getResource("/drivers/bulk_load.py").toURI());
+        Path script =
+                Path.of(BulkClientIT.class.getResource("/drivers/bulk_load.py").toURI());
         try (var cluster = ProcessCluster.startCluster("bulk-client", 3, 8);
                 var parcels = new ParcelTable(cluster);
                 var session = cluster.openSession()) {
             parcels.buildView();
 
             Launcher.runProcess(new ProcessBuilder(
-                            DriverScript.PYTHON, script.toString(), cluster.getNode(1).address(), String.valueOf(ROW_COUNT)))
+                            DriverScript.PYTHON,
+                            script.toString(),
+                            cluster.getNode(1).address(),
+                            String.valueOf(ROW_COUNT)))
                     .assertSuccess();
 
-            assertThat(session.execute("SELECT id FROM " + ParcelTable.TABLE_NAME).all()).hasSize(ROW_COUNT);
+            assertThat(session.execute("SELECT id FROM " + ParcelTable.TABLE_NAME)
+                            .all())
+                    .hasSize(ROW_COUNT);
         }
     }
 
     @Test
     void roleOfLowPriorityImportsAndExportsEveryRow(@TempDir Path directory) throws Exception {
-        List<String> lines = IntStream.range(0, 2_000).mapToObj(id -> id + "," + id % 50).toList();
+        List<String> lines =
+                IntStream.range(0, 2_000).mapToObj(id -> id + "," + id % 50).toList();
         Path inputFile = Files.write(directory.resolve("input.csv"), lines);
         Path outputFile = directory.resolve("output.csv");
         Path passwordFile = Files.writeString(directory.resolve("password"), "secret");
@@ -75,6 +82,7 @@ class BulkClientIT {
                 "--username=loader",
                 "--password-file=" + passwordFile,
                 "--trusted-certificate=" + cluster.getClusterDirectory().resolve("ca.crt"));
-        cluster.runCommand(Stream.concat(Stream.of(arguments), options).toArray()).assertSuccess();
+        cluster.runCommand(Stream.concat(Stream.of(arguments), options).toArray())
+                .assertSuccess();
     }
 }

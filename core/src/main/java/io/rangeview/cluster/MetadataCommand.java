@@ -113,8 +113,15 @@ public sealed interface MetadataCommand
             @Nullable PasswordHash passwordHash,
             @Nullable Boolean canLogin,
             @Nullable Boolean isSuperuser,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasLowPriority) implements MetadataCommand {
-        public AlterRole(String name, @Nullable PasswordHash passwordHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser) {
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean hasLowPriority)
+            implements MetadataCommand {
+        public AlterRole(
+                String name,
+                @Nullable PasswordHash passwordHash,
+                @Nullable Boolean canLogin,
+                @Nullable Boolean isSuperuser) {
             this(name, passwordHash, canLogin, isSuperuser, null);
         }
     }

@@ -1,7 +1,5 @@
 package io.rangeview.protocol;
 
-import io.rangeview.memory.MemoryAccount;
-import java.util.function.Consumer;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
@@ -19,6 +17,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.protocol.codec.FrameCompression;
 import io.rangeview.protocol.codec.FrameHeader;
@@ -37,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,10 +115,7 @@ final class ClientSession {
         this.readWindow = readWindow;
         MemoryAccount waitingMemory = server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_STATEMENTS);
         this.pacer = new RequestPacer(channel, server.database(), server.activity(), waitingMemory, readingSuspender);
-        this.planMemoryQueue = new PlanMemoryQueue(
-                channel,
-                waitingMemory,
-                server.statements()::canPrecedeWrites);
+        this.planMemoryQueue = new PlanMemoryQueue(channel, waitingMemory, server.statements()::canPrecedeWrites);
     }
 
     String getClientAddress() {
@@ -178,8 +175,8 @@ final class ClientSession {
                     header.streamId(),
                     () -> pauseGuard.submitRead(
                             RequestTracker.getTimestampMicros(request),
-                            pauseMicros ->
-                                    dispatchStatement(header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)),
+                            pauseMicros -> dispatchStatement(
+                                    header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)),
                     cause -> {
                         requests.finishRequest(request);
                         refuseStatement(header, cause);
@@ -187,7 +184,8 @@ final class ClientSession {
             return;
         }
         Pacing pacing = Pacing.classifyWrite(request, driver, hasLowPriority);
-        if (pacing == Pacing.ORDERED && header.opcode() == ProtocolConstants.Opcode.EXECUTE
+        if (pacing == Pacing.ORDERED
+                && header.opcode() == ProtocolConstants.Opcode.EXECUTE
                 && server.database().refuseIfOverloaded(true)) {
             refuseStatement(header, "the node has reached its limit of unfinished writes");
         } else {
@@ -198,8 +196,8 @@ final class ClientSession {
                     arrivalClient -> pauseGuard.submitWrite(
                             RequestTracker.getTimestampMicros(request),
                             () -> usesRoleLease || server.statements().mayEvaluateTime(request),
-                            pauseMicros ->
-                                    dispatchStatement(header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)));
+                            pauseMicros -> dispatchStatement(
+                                    header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)));
         }
     }
 
@@ -215,14 +213,23 @@ final class ClientSession {
     }
 
     private void dispatchStatement(
-            FrameHeader header, Message request, Pacing pacing, ClientState arrivalClient, long arrivalNanos, long pauseMicros) {
+            FrameHeader header,
+            Message request,
+            Pacing pacing,
+            ClientState arrivalClient,
+            long arrivalNanos,
+            long pauseMicros) {
         ClientState checkedClient = pauseMicros == 0
                 ? arrivalClient
                 : arrivalClient.withOrigin(arrivalClient.origin().withSuspectedPause(pauseMicros));
         TracedRequest trace = TracedRequest.startIfRequested(header, server.database(), arrivalNanos);
         Supplier<CompletableFuture<?>> statement = () -> server.statements().dispatchRequest(request, checkedClient);
-        CompletableFuture<?> outcome = pacer.submitRequest(pacing, request, header.bodyLength(), () -> planMemoryQueue.submitRequest(
-                request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
+        CompletableFuture<?> outcome = pacer.submitRequest(
+                pacing,
+                request,
+                header.bodyLength(),
+                () -> planMemoryQueue.submitRequest(
+                        request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
                 finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure);

@@ -39,7 +39,11 @@ enum Pacing {
 
     static Pacing classifyRead(StatementRequest read, boolean hasLowPriority) {
         // A driver reads the system tables to connect, with timeouts of its own.
-        return hasLowPriority && (read.text == null || !SYSTEM_TABLE.matcher(read.text).find()) ? LOW_PRIORITY : EXEMPT;
+        return hasLowPriority
+                        && (read.text == null
+                                || !SYSTEM_TABLE.matcher(read.text).find())
+                ? LOW_PRIORITY
+                : EXEMPT;
     }
 
     /** Classifies any request but a read. */

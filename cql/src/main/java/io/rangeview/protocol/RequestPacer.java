@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import static io.rangeview.protocol.PlanMemoryQueue.createRefusal;
+
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.request.Batch;
 import io.netty.channel.Channel;
@@ -103,7 +104,12 @@ final class RequestPacer {
             activity.addBacklogs(1);
         }
         WaitingRequest waitingRequest = new WaitingRequest(
-                pacing, weight, byteCount, getTimeNanos() + pacing.getMaxWaitNanos(), starter, new CompletableFuture<>());
+                pacing,
+                weight,
+                byteCount,
+                getTimeNanos() + pacing.getMaxWaitNanos(),
+                starter,
+                new CompletableFuture<>());
         boolean exceedsMemory = !memory.hasRoomFor(byteCount);
         waitingRequests.addLast(waitingRequest);
         waitingBytes += byteCount;
@@ -131,7 +137,8 @@ final class RequestPacer {
         return pacing == Pacing.LOW_PRIORITY && (activity.isContended() || database.areViewsLagging());
     }
 
-    private CompletableFuture<?> startRequest(Pacing pacing, int requestWeight, Supplier<CompletableFuture<?>> starter) {
+    private CompletableFuture<?> startRequest(
+            Pacing pacing, int requestWeight, Supplier<CompletableFuture<?>> starter) {
         if (pacing == Pacing.ORDERED) {
             return starter.get();
         }
@@ -142,7 +149,8 @@ final class RequestPacer {
             dutyCycle.addRequest(weight);
         }
         CompletableFuture<?> outcome = starter.get();
-        var _ = outcome.whenCompleteAsync((result, _) -> finishRequest(weight, startNanos, result), channel.eventLoop());
+        var _ = outcome.whenCompleteAsync(
+                (result, _) -> finishRequest(weight, startNanos, result), channel.eventLoop());
         return outcome;
     }
 
@@ -151,7 +159,8 @@ final class RequestPacer {
         resultWeight = result instanceof QueryResult.Rows rows
                 ? ConcurrencyLimiter.countPermits(ResponseEncoder.countRowBytes(rows))
                 : 0;
-        window.recordRequest(weight, getTimeNanos() - startNanos, database.areViewsLagging(), !waitingRequests.isEmpty());
+        window.recordRequest(
+                weight, getTimeNanos() - startNanos, database.areViewsLagging(), !waitingRequests.isEmpty());
         if (runningWeight == 0) {
             dutyCycle.finishRound();
         }
@@ -195,7 +204,8 @@ final class RequestPacer {
     }
 
     private void updateBacklog() {
-        // The other half of the account is for the requests that sockets have already delivered, and for PlanMemoryQueue.
+        // The other half of the account is for the requests that sockets have already delivered, and for
+        // PlanMemoryQueue.
         fullnessListener.accept(waitingRequests.size() >= MAX_WAITING_COUNT
                 || (waitingBytes > 0 && waitingBytes * activity.getBacklogCount() > memory.getLimitBytes() / 2));
         if (!isCheckScheduled && !waitingRequests.isEmpty()) {

@@ -63,11 +63,11 @@ final class RequestPacerTest {
         assertThat(executions).hasSize(WINDOW_SIZE * 5 / 4);
 
         for (int round = 0; round < 3; round++) {
-            advanceMillis(200);
+            advanceMillis(300);
             finishRunningRequests();
         }
 
-        assertThat(executions).hasSizeBetween(BulkWindow.MIN_SIZE, WINDOW_SIZE / 2);
+        assertThat(executions).hasSize(BulkWindow.MIN_SIZE);
     }
 
     @Test

@@ -326,7 +326,8 @@ final class InMemoryDatabase implements Database {
             case MetadataCommand.AlterRole alter ->
                 updateRole(
                         alter.name(),
-                        role -> role.withOptions(alter.passwordHash(), alter.canLogin(), alter.isSuperuser(), alter.hasLowPriority()));
+                        role -> role.withOptions(
+                                alter.passwordHash(), alter.canLogin(), alter.isSuperuser(), alter.hasLowPriority()));
             case MetadataCommand.DropRole(String name) -> roles.remove(name) != null;
             case MetadataCommand.GrantPermission(String name, Grant grant) ->
                 updateGrants(name, grants -> grants.add(grant));

@@ -189,8 +189,8 @@ class RoleTest {
         fixture.executeQuery("REVOKE SELECT ON ALL KEYSPACES FROM clerk");
 
         assertThat(fixture.selectRows("LIST ROLES"))
-                .containsExactly(
-                        createRow("clerk", false, true, List.of("SCHEMA ON ALL KEYSPACES", "WRITE ON ALL KEYSPACES"), "normal"));
+                .containsExactly(createRow(
+                        "clerk", false, true, List.of("SCHEMA ON ALL KEYSPACES", "WRITE ON ALL KEYSPACES"), "normal"));
         assertRefused(() -> executeAs(CLERK, "SELECT * FROM books"), Kind.UNAUTHORIZED, "READ");
         assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH SUPERUSER = true"), Kind.UNAUTHORIZED, "ADMIN");
         assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH LOGIN = true"), Kind.UNAUTHORIZED, "ADMIN");
@@ -227,12 +227,12 @@ class RoleTest {
         fixture.executeQuery("CREATE ROLE loader WITH PRIORITY = 'low'");
         fixture.executeQuery("ALTER ROLE loader WITH PRIORITY = 'normal'");
         fixture.assertInvalid("ALTER ROLE loader WITH PRIORITY = 'high'", "'normal' or 'low'");
-        assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH PRIORITY = 'normal'"), Kind.UNAUTHORIZED, "ADMIN");
 
         assertThat(fixture.selectRows("LIST ROLES"))
                 .containsExactly(
                         createRow("clerk", false, true, List.of("READ ON ALL KEYSPACES"), "low"),
                         createRow("loader", false, false, List.of(), "normal"));
+        assertRefused(() -> executeAs(CLERK, "ALTER ROLE clerk WITH PRIORITY = 'normal'"), Kind.UNAUTHORIZED, "ADMIN");
     }
 
     @Test

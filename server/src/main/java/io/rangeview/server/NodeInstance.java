@@ -142,7 +142,10 @@ final class NodeInstance {
         addResource(diskMeter).startSampling();
         boolean hasNameMoved = directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress());
         if (hasNameMoved) {
-            LOGGER.info("The address of {} has changed. Each peer accepts this node once it resolves that name to {}", configuration.hostName(), configuration.address().getHostAddress());
+            LOGGER.info(
+                    "The address of {} has changed. Each peer accepts this node once it resolves that name to {}",
+                    configuration.hostName(),
+                    configuration.address().getHostAddress());
         } else {
             directory.checkAddress(configuration.getInternodeAddress());
         }
@@ -251,7 +254,9 @@ final class NodeInstance {
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));
         }
-        if (origin.isCopied() && !directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress()) && awaitUnlessStopped(awaitMetadataLeader(node))) {
+        if (origin.isCopied()
+                && !directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress())
+                && awaitUnlessStopped(awaitMetadataLeader(node))) {
             directory.recordLocation(identity.clusterId(), configuration.getInternodeAddress());
             directory.recordHostName(configuration.hostName());
         }
@@ -317,14 +322,17 @@ final class NodeInstance {
         return !stopSignal.isDone();
     }
 
-    private InternodeServer bindInternodeServer(NettyRuntime runtime, @Nullable NodeSecurity security, boolean hasNameMoved) {
+    private InternodeServer bindInternodeServer(
+            NettyRuntime runtime, @Nullable NodeSecurity security, boolean hasNameMoved) {
         InetSocketAddress address = configuration.getInternodeAddress();
         TransportOptions options = new TransportOptions(
                 clusterIdentity.clusterId(),
                 address,
                 configuration.memory().getInternodeQueueBytes(),
                 security == null ? null : security.internode(),
-                () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()), configuration.listenAddress(), hasNameMoved ? configuration.hostName() : "");
+                () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()),
+                configuration.listenAddress(),
+                hasNameMoved ? configuration.hostName() : "");
         InternodeServer server = new InternodeServer(runtime, options);
         try {
             server.bindPort();

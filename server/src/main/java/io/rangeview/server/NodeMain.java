@@ -1,11 +1,11 @@
 package io.rangeview.server;
 
-import java.security.Security;
 import io.rangeview.runtime.HugePages;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 
 /** The main class of a node process. Its only argument is the configuration file. SIGTERM stops the node cleanly. */

@@ -44,7 +44,12 @@ record RoleTransitions(MetadataDraft draft) {
         return changeRole(
                 command.name(),
                 role -> replaceRole(
-                        role, role.withOptions(command.passwordHash(), command.canLogin(), command.isSuperuser(), command.hasLowPriority())));
+                        role,
+                        role.withOptions(
+                                command.passwordHash(),
+                                command.canLogin(),
+                                command.isSuperuser(),
+                                command.hasLowPriority())));
     }
 
     CommandResult dropRole(String name) {

@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param hasLowPriority whether its requests give way to those of other roles
  */
 public record Role(
-        String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled, long id, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasLowPriority) {
+        String name,
+        @Nullable PasswordHash passwordHash,
+        List<Grant> grants,
+        boolean isLoginDisabled,
+        long id,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasLowPriority) {
     /** The name of the superuser that is not stored in the metadata. */
     public static final String BUILT_IN_SUPERUSER_NAME = "admin";
 
@@ -64,7 +69,11 @@ public record Role(
     }
 
     /** Returns this role with each option that is not null. */
-    public Role withOptions(@Nullable PasswordHash newHash, @Nullable Boolean canLogin, @Nullable Boolean isSuperuser, @Nullable Boolean isLowPriority) {
+    public Role withOptions(
+            @Nullable PasswordHash newHash,
+            @Nullable Boolean canLogin,
+            @Nullable Boolean isSuperuser,
+            @Nullable Boolean isLowPriority) {
         List<Grant> newGrants = new ArrayList<>(grants);
         if (isSuperuser != null) {
             newGrants.remove(Grant.CLUSTER_ADMIN);
@@ -77,6 +86,7 @@ public record Role(
                 newHash == null ? passwordHash : newHash,
                 newGrants,
                 canLogin == null ? isLoginDisabled : !canLogin,
-                id, isLowPriority == null ? hasLowPriority : isLowPriority);
+                id,
+                isLowPriority == null ? hasLowPriority : isLowPriority);
     }
 }

@@ -1,12 +1,12 @@
 package io.rangeview.transport.netty;
 
-import java.net.InetAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.NettyEventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,12 +62,12 @@ final class ConnectionManager implements Connection.Listener {
                 runtime.nodeId(),
                 runtime.incarnation(),
                 options.listenAddress(),
-                FeatureVersions.SUPPORTED, options.claimedName());
+                FeatureVersions.SUPPORTED,
+                options.claimedName());
         this.nameVerifier = new NameVerifier(loop);
         this.sendBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount());
         this.bulkBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount() / 2);
-        this.dialer = new Dialer(
-                loop, options, preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);
+        this.dialer = new Dialer(loop, options, preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);
     }
 
     void setPeerAddresses(List<InetSocketAddress> addresses) {
@@ -221,11 +221,18 @@ final class ConnectionManager implements Connection.Listener {
             return true;
         }
         List<InetAddress> addresses = nameVerifier.findAddresses(peer.claimedName());
-        boolean ownsName = addresses != null && addresses.contains(peer.listenAddress().getAddress());
+        boolean ownsName =
+                addresses != null && addresses.contains(peer.listenAddress().getAddress());
         if (!ownsName && addresses != null) {
-            refusalLog.logRefusal(connection.getSocket(), "it claims that node " + peer.nodeId() + " has moved to " + peer.listenAddress().getHostString()
-                    + ", but its name " + peer.claimedName() + " resolves to " + addresses.stream().map(InetAddress::getHostAddress).toList()
-                    + " here. It is a copy, or the DNS record is not current yet");
+            refusalLog.logRefusal(
+                    connection.getSocket(),
+                    "it claims that node " + peer.nodeId() + " has moved to "
+                            + peer.listenAddress().getHostString()
+                            + ", but its name " + peer.claimedName() + " resolves to "
+                            + addresses.stream()
+                                    .map(InetAddress::getHostAddress)
+                                    .toList()
+                            + " here. It is a copy, or the DNS record is not current yet");
         }
         return ownsName;
     }

@@ -29,7 +29,14 @@ record Hello(
     static final int MAX_BYTES = 512;
     private static final int MAX_PORT = 65_535;
 
-    Hello(UUID clusterId, int shardCount, int shardIndex, long nodeId, long incarnation, InetSocketAddress listenAddress, FeatureVersions featureVersions) {
+    Hello(
+            UUID clusterId,
+            int shardCount,
+            int shardIndex,
+            long nodeId,
+            long incarnation,
+            InetSocketAddress listenAddress,
+            FeatureVersions featureVersions) {
         this(clusterId, shardCount, shardIndex, nodeId, incarnation, listenAddress, featureVersions, "");
     }
 
@@ -41,7 +48,8 @@ record Hello(
                 reader.readLong(),
                 reader.readLong(),
                 readAddress(reader),
-                FeatureVersions.readFrom(reader), reader.hasRemaining() ? reader.readString() : "");
+                FeatureVersions.readFrom(reader),
+                reader.hasRemaining() ? reader.readString() : "");
     }
 
     @Override

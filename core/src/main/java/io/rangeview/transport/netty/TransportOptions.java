@@ -1,8 +1,8 @@
 package io.rangeview.transport.netty;
 
-import java.net.InetAddress;
 import io.netty.handler.ssl.SslContext;
 import io.rangeview.codec.FeatureVersions;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -24,10 +24,19 @@ public record TransportOptions(
         InetSocketAddress listenAddress,
         long maxQueuedBytes,
         @Nullable TlsContexts tls,
-        Supplier<FeatureVersions> featureVersions, InetAddress bindAddress, String claimedName) {
+        Supplier<FeatureVersions> featureVersions,
+        InetAddress bindAddress,
+        String claimedName) {
     public TransportOptions(
             UUID clusterId, InetSocketAddress listenAddress, long maxQueuedBytes, @Nullable TlsContexts tls) {
-        this(clusterId, listenAddress, maxQueuedBytes, tls, () -> FeatureVersions.SUPPORTED, listenAddress.getAddress(), "");
+        this(
+                clusterId,
+                listenAddress,
+                maxQueuedBytes,
+                tls,
+                () -> FeatureVersions.SUPPORTED,
+                listenAddress.getAddress(),
+                "");
     }
 
     /** Mutual TLS: both contexts present the node's certificate and require one from the peer. */

@@ -159,7 +159,7 @@ class MetadataStateTest {
         assertThat(role.findLoginHash()).isEqualTo(PASSWORD);
         assertThat(role.isSuperuser()).isTrue();
 
-        Role disabledRole = role.withOptions(null, false, null);
+        Role disabledRole = role.withOptions(null, false, null, null);
         assertThat(Json.decode(Json.encode(disabledRole), Role.class).findLoginHash())
                 .isNull();
     }

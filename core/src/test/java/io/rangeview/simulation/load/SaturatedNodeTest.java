@@ -1,6 +1,5 @@
 package io.rangeview.simulation.load;
 
-import io.rangeview.coordinator.admission.BulkWindow;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.coordinator.admission.BulkWindow;
 import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.backup.BackupFixtures;
 import io.rangeview.simulation.cluster.Machine;
@@ -208,7 +208,9 @@ final class SaturatedNodeTest {
             CompletableFuture<?> write = cluster.startWrite(
                     cluster.getMachine(0),
                     number % 500,
-                    IntStream.range(0, rowsPerWrite).mapToObj(stop -> createUpsert(stop, number + stop, 500)).toList());
+                    IntStream.range(0, rowsPerWrite)
+                            .mapToObj(stop -> createUpsert(stop, number + stop, 500))
+                            .toList());
             countFailure(write.whenComplete((_, _) -> {
                 runningWriteCount--;
                 window.recordRequest(rowsPerWrite, cluster.getSimulator().getNowNanos() - startNanos, false, true);

@@ -18,7 +18,8 @@ public sealed interface RoleStatement extends Statement {
     record Options(
             @Nullable Password password,
             @Nullable Boolean canLogin,
-            @Nullable Boolean isSuperuser, @Nullable Boolean hasLowPriority) {
+            @Nullable Boolean isSuperuser,
+            @Nullable Boolean hasLowPriority) {
         public boolean isPasswordOnly() {
             return canLogin == null && isSuperuser == null && hasLowPriority == null;
         }

@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class RoleStatementBuilder {
     private static final int MAX_PASSWORD_LENGTH = 1024;
     private static final Literal TRUE = new Literal(LiteralKind.BOOLEAN, "true");
-    private static final Map<String, LiteralKind> OPTION_KINDS =
-            Map.of("password", LiteralKind.STRING, "login", LiteralKind.BOOLEAN, "superuser", LiteralKind.BOOLEAN, "priority", LiteralKind.STRING);
+    private static final Map<String, LiteralKind> OPTION_KINDS = Map.of(
+            "password",
+            LiteralKind.STRING,
+            "login",
+            LiteralKind.BOOLEAN,
+            "superuser",
+            LiteralKind.BOOLEAN,
+            "priority",
+            LiteralKind.STRING);
 
     private RoleStatementBuilder() {}
 
@@ -116,7 +123,8 @@ final class RoleStatementBuilder {
         return new RoleStatement.Options(
                 buildPassword(options.get("password")),
                 buildBoolean(options.get("login")),
-                buildBoolean(options.get("superuser")), parseLowPriority(options.get("priority")));
+                buildBoolean(options.get("superuser")),
+                parseLowPriority(options.get("priority")));
     }
 
     private static @Nullable Boolean parseLowPriority(@Nullable Literal literal) {

@@ -18,7 +18,8 @@ final class RoleListing {
             createColumn("role", ScalarType.TEXT),
             createColumn("super", ScalarType.BOOLEAN),
             createColumn("login", ScalarType.BOOLEAN),
-            createColumn("grants", CollectionType.ofList(ScalarType.TEXT)), createColumn("priority", ScalarType.TEXT));
+            createColumn("grants", CollectionType.ofList(ScalarType.TEXT)),
+            createColumn("priority", ScalarType.TEXT));
 
     private RoleListing() {}
 
@@ -40,7 +41,8 @@ final class RoleListing {
                 Values.encodeText(role.name()),
                 Values.encodeBoolean(role.isSuperuser()),
                 Values.encodeBoolean(!role.isLoginDisabled()),
-                Values.encodeElements(grants), Values.encodeText(role.hasLowPriority() ? "low" : "normal"));
+                Values.encodeElements(grants),
+                Values.encodeText(role.hasLowPriority() ? "low" : "normal"));
         ByteWriter writer = new ByteWriter();
         for (byte[] value : values) {
             writer.writeInt(value.length).writeRaw(value);

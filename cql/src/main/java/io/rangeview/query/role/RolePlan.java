@@ -50,7 +50,8 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
                                         alter.roleName(),
                                         hash.orElse(null),
                                         alter.options().canLogin(),
-                                        alter.options().isSuperuser(), alter.options().hasLowPriority()),
+                                        alter.options().isSuperuser(),
+                                        alter.options().hasLowPriority()),
                                 metadata -> alter.isConditional() && metadata.findRole(alter.roleName()) == null));
             case RoleStatement.DropRole drop ->
                 submitCommand(
@@ -72,8 +73,11 @@ public record RolePlan(RoleStatement statement, PasswordHasher hasher) implement
         return hashPassword(options)
                 .thenCompose(hash -> submitCommand(
                         execution,
-                        new MetadataCommand.CreateRole(
-                                defaultRole.withOptions(hash.orElse(null), options.canLogin(), options.isSuperuser(), options.hasLowPriority())),
+                        new MetadataCommand.CreateRole(defaultRole.withOptions(
+                                hash.orElse(null),
+                                options.canLogin(),
+                                options.isSuperuser(),
+                                options.hasLowPriority())),
                         metadata -> create.isConditional() && metadata.findRole(create.roleName()) != null));
     }
 

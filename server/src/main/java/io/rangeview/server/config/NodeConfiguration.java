@@ -1,7 +1,5 @@
 package io.rangeview.server.config;
 
-import java.util.ArrayList;
-import java.util.Locale;
 import io.netty.util.NetUtil;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.metadata.MetadataOptions;
@@ -13,7 +11,9 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -87,7 +87,8 @@ public record NodeConfiguration(
         SettingReader reader = new SettingReader(settings);
         String host = reader.readString("address", "127.0.0.1");
         InetAddress address = resolveAddress("address", host);
-        InetAddress listenAddress = resolveHost("listen_address", reader.readString("listen_address", address.getHostAddress()));
+        InetAddress listenAddress =
+                resolveHost("listen_address", reader.readString("listen_address", address.getHostAddress()));
         int internodePort = reader.readInt("internode_port", DEFAULT_INTERNODE_PORT, 1, MAX_PORT);
         NodeConfiguration configuration = new NodeConfiguration(
                 baseDirectory
@@ -124,7 +125,8 @@ public record NodeConfiguration(
                 reader.readByteCount("change_stream_max_size", NodeOptions.DEFAULT.imageLogMaxBytes()),
                 reader.readDuration("undrop_retention", NodeOptions.DEFAULT.undropRetention()),
                 reader.readByteCount("range_store_min_size", RocksStores.DEFAULT_MIN_RANGE_BYTES),
-                reader.readBoolean("require_credentials", !address.isLoopbackAddress() || !listenAddress.isLoopbackAddress()),
+                reader.readBoolean(
+                        "require_credentials", !address.isLoopbackAddress() || !listenAddress.isLoopbackAddress()),
                 reader.readBoolean("disk_is_never_restored", false),
                 reader.readBoolean("leader_routing", false),
                 reader.readBoolean("fault_injection", false),
@@ -135,10 +137,10 @@ public record NodeConfiguration(
 
     public NodeConfiguration {
         for (InetAddress exposedAddress : List.of(address, listenAddress)) {
-        if (!exposedAddress.isLoopbackAddress() && !requiresCredentials) {
-            throw new ConfigurationException("require_credentials cannot be false, because address "
-                    + exposedAddress.getHostAddress() + " is not a loopback address");
-        }
+            if (!exposedAddress.isLoopbackAddress() && !requiresCredentials) {
+                throw new ConfigurationException("require_credentials cannot be false, because address "
+                        + exposedAddress.getHostAddress() + " is not a loopback address");
+            }
         }
         if (internodePort == cqlPort || internodePort == adminPort || cqlPort == adminPort) {
             throw new ConfigurationException("internode_port, cql_port and admin_port must differ, got " + internodePort

@@ -183,8 +183,9 @@ public final class CredentialFiles {
         boolean isSecretMount = permissions.equals(PosixFilePermissions.fromString("r--r-----"))
                 && Files.getAttribute(file, "unix:uid").equals(0);
         if (!isSecretMount && !PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
-            throw new ConfigurationException(file + " has the permissions " + PosixFilePermissions.toString(permissions)
-                    + ", but only its owner may have access; run chmod 600 on it. A secret mount may instead have the owner root and mode 0440");
+            throw new ConfigurationException(
+                    file + " has the permissions " + PosixFilePermissions.toString(permissions)
+                            + ", but only its owner may have access; run chmod 600 on it. A secret mount may instead have the owner root and mode 0440");
         }
     }
 

@@ -227,7 +227,11 @@ public final class DataDirectory implements AutoCloseable {
         NodeIdentity identity = readIdentity();
         NodeLocation location = identity.location();
         if (location != null && !location.hostName().equals(hostName)) {
-            writeIdentity(identity.clusterId(), identity, identity.hasStarted(), new NodeLocation(location.address(), location.directoryBirthMillis(), hostName));
+            writeIdentity(
+                    identity.clusterId(),
+                    identity,
+                    identity.hasStarted(),
+                    new NodeLocation(location.address(), location.directoryBirthMillis(), hostName));
         }
     }
 

@@ -20,7 +20,10 @@ public record NodeLocation(InetSocketAddress address, long directoryBirthMillis,
     static NodeLocation readFrom(ByteReader reader) {
         try {
             InetAddress host = InetAddress.getByAddress(reader.readBytes());
-            return new NodeLocation(new InetSocketAddress(host, reader.readInt()), reader.readLong(), reader.hasRemaining() ? reader.readString() : "");
+            return new NodeLocation(
+                    new InetSocketAddress(host, reader.readInt()),
+                    reader.readLong(),
+                    reader.hasRemaining() ? reader.readString() : "");
         } catch (UnknownHostException exception) {
             throw new DecodingException("the identity file holds an invalid IP address", exception);
         }
