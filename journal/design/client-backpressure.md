@@ -44,6 +44,20 @@ grow and shrink by factors stay unequal, so one connection's queue fell seconds 
 | Feedback from the other clients' p99 | Needs a baseline, which changes with their own load |
 | A share of the time: a small round, then a pause in proportion to its duration | Chosen: `DutyCycle`. It needs no cost model, and slows down with the cluster |
 
+One Java client sends 500 requests a second, a quarter of them view pages, over TLS to nodes of `1g` whose data is in RAM. Another keeps 512 inserts in flight, or
+runs four scans with pages of 1,000 rows. Phases of 7 s alternate. A build on the same CPUs disturbed the first of three rounds (write p99 37, 27 and 24 ms); these are the other two.
+
+| Other client | Write p99, ms | Read p99, ms | Its rows/s |
+| --- | --- | --- | --- |
+| None | 12.9, 17.3 | 10.7, 11.9 | |
+| Load, low priority | 17.1, 16.4 | 11.8, 15.0 | 980, 1,020 |
+| Scans, low priority | 17.6, 15.2 | 15.0, 13.5 | 72,000, 78,000 |
+| Load, normal (one run) | 149 | 99 | 13,400 |
+| Scans, normal (one run) | 41 | 33 | 322,000 |
+
+No request failed, including `SERIAL` reads. The baselines differ by more than the effect, so the goal of a quarter is likely but not proven. An earlier run without the optimizing
+compiler, at twice the rate and with pages of 5,000 rows, showed less: write p99 was 26 to 60 ms alone, 37 to 60 beside a low priority, and 203 beside a normal load.
+
 ## Not solved
 
 - Queues of unequal age can still cause those challenges, the sooner the fewer ranges the cluster has. Default retry policies answer them; cqlsh does not.
