@@ -4,6 +4,7 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskResult;
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -68,18 +69,34 @@ final class BackupCut {
         return nodeIdsByRange.get(range);
     }
 
-    CompletableFuture<?> openSnapshots() {
-        return runOnAllMembers(new Task.HoldBatches(id, timeoutFactor))
-                .thenCompose(_ -> drainRanges(timeoutFactor))
-                .thenAccept(this::assignRanges)
-                .thenCompose(_ ->
-                        runRound(nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of()))))
-                .thenRun(() -> timeMicros = driver.getClusterTimeMicros())
-                .thenCompose(_ -> checkBatchLogs())
-                .thenRun(history::clearFailures)
+    /** Returns the metadata whose schema the snapshots have, unless it changed during round 3. */
+    CompletableFuture<ClusterMetadata> openSnapshots() {
+        return synchronizeSchema(-1)
+                .thenCompose(metadata -> runOnAllMembers(new Task.HoldBatches(id, timeoutFactor))
+                        .thenCompose(_ -> drainRanges(timeoutFactor))
+                        .thenAccept(this::assignRanges)
+                        // Draining takes seconds on saturated nodes.
+                        .thenCompose(_ -> synchronizeSchema(metadata.schema().version())))
+                .thenCompose(metadata -> runRound(
+                                nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of())))
+                        .thenRun(() -> timeMicros = driver.getClusterTimeMicros())
+                        .thenCompose(_ -> checkBatchLogs())
+                        .thenRun(history::recordSuccess)
+                        .thenApply(_ -> metadata))
                 .whenComplete((_, _) -> {
                     var _ = runOnAllMembers(new Task.ReleaseBatches(id));
                 });
+    }
+
+    /** Returns the latest metadata once all ranges have its schema. They are known to have {@code synchronizedVersion}. */
+    private CompletableFuture<ClusterMetadata> synchronizeSchema(long synchronizedVersion) {
+        return driver.steps()
+                .awaitResult(driver.getDatabase().refreshMetadata())
+                .thenCompose(metadata -> metadata.schema().version() == synchronizedVersion
+                        ? CompletableFuture.completedFuture(metadata)
+                        : driver.steps()
+                                .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
+                                .thenApply(_ -> metadata));
     }
 
     /** Returns answers that have a drained replica of every range. A batch leaves its log one commit after its client's answer. */

@@ -65,25 +65,21 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
 
     private CompletableFuture<?> copyCut() {
         driver.progress().clearFinishedRanges();
-        return driver.steps()
-                .awaitResult(driver.getDatabase().refreshMetadata())
-                .thenCompose(metadata -> driver.steps()
-                        .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
-                        .thenApply(_ -> new BackupCut(driver, cutHistory))
-                        .thenCompose(cut -> copyImages(cut)
-                                .thenCompose(images -> finishBackup(new Manifest(
-                                        metadata.schema(), metadata.roles(), images, cut.getTimeMicros())))));
+        var cut = new BackupCut(driver, cutHistory);
+        return cut.openSnapshots()
+                .thenCompose(metadata -> copyImages(cut)
+                        .thenCompose(images -> finishBackup(
+                                new Manifest(metadata.schema(), metadata.roles(), images, cut.getTimeMicros()))));
     }
 
     private CompletableFuture<List<RangeImage>> copyImages(BackupCut cut) {
-        return cut.openSnapshots()
-                .thenCompose(_ -> new RangeTasks(
-                                driver,
-                                getRangeCount(),
-                                range -> List.of(cut.getNodeId(range)),
-                                range -> new Task.CopyRange(getLocation(), range, cut.getId()),
-                                false)
-                        .runTasks())
+        return new RangeTasks(
+                        driver,
+                        getRangeCount(),
+                        range -> List.of(cut.getNodeId(range)),
+                        range -> new Task.CopyRange(getLocation(), range, cut.getId()),
+                        false)
+                .runTasks()
                 .thenApply(results -> results.values().stream()
                         .map(result -> requireNonNull(result.image()))
                         .toList());

@@ -29,6 +29,12 @@ final class CutHistory {
                         + "; send fewer schema statements during the backup");
     }
 
+    /** Keeps the timeouts that the cut has needed, for the next one if a schema change or a failure discards it. */
+    void recordSuccess() {
+        failureCount = 0;
+        previousBatchIndexes = Map.of();
+    }
+
     /** Keeps the count of schema changes, which are detected after the snapshots have opened. */
     void clearFailures() {
         failureCount = 0;

@@ -28,6 +28,7 @@ public record CoordinatorEnvironment(
         Supplier<ClusterMetadata> metadata,
         LoadDirectory loads,
         Connectivity connectivity,
+        BooleanSupplier areAllPeersSilent,
         BooleanSupplier defersConnections,
         LongPredicate isSlowNode,
         BooleanSupplier doViewsExceedCache,

@@ -68,6 +68,7 @@ public final class ShardCoordinator {
     private final ConcurrencyLimiter readLimiter;
     private final Long2ObjectHashMap<ConcurrencyLimiter> writeWindowsByNodeId = new Long2ObjectHashMap<>();
     private final RetryBudget retryBudget = new RetryBudget();
+    private final HeldWrites heldWrites;
     private final long requestTimeoutNanos;
     /** When a write last failed because its range was overloaded. */
     private long lastOverloadNanos;
@@ -94,6 +95,7 @@ public final class ShardCoordinator {
                 this::handleReply);
         this.sequencer = new WriteSequencer(runtime.incarnation());
         this.calls = new PendingCalls(environment);
+        this.heldWrites = new HeldWrites(environment, calls, this::startAttempt);
         this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
         this.writeLimiter =
                 ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), readLimiter);
@@ -103,7 +105,7 @@ public final class ShardCoordinator {
         environment.transport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
                 writeWindowsByNodeId.remove(nodeId);
-                calls.listCalls(call -> call.getTargetId() == nodeId).forEach(this::repeatAttempt);
+                calls.listCalls(call -> call.getTargetId() == nodeId).forEach(this::handleLostAttempt);
             }
         });
     }
@@ -207,7 +209,9 @@ public final class ShardCoordinator {
         retryBudget.recordRequest();
         environment.maintenanceBudget().recordForegroundWork();
         scheduleTick();
-        if (hasRoom) {
+        if (hasRoom && operation.isWrite()) {
+            heldWrites.startWrite(call);
+        } else if (hasRoom) {
             startAttempt(call);
         } else {
             call.recordRefusal(createOverload("the coordinator has " + calls.getCallCount() + " unfinished requests"));
@@ -285,7 +289,7 @@ public final class ShardCoordinator {
     private void startAttempt(Call call, long targetId, long destinationId) {
         long nowNanos = runtime.getNowNanos();
         // An attempt just before the deadline would only turn a certain refusal into an unknown outcome.
-        if (call.getAttemptCount() > 0 && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
+        if ((call.getAttemptCount() > 0 || call.hasRefusal()) && call.isExpired(nowNanos + 2 * TICK_NANOS)) {
             return;
         }
         boolean isWrite = call.getOperation().isWrite();
@@ -361,6 +365,16 @@ public final class ShardCoordinator {
         boolean isWrite = call.getOperation().isWrite();
         if (isWrite) {
             leaders.setHint(call.getRange(), retry.leaderId());
+            if (retry.leaderId() == ShardRuntime.NO_NODE
+                    || !environment.transport().isReachable(retry.leaderId())) {
+                heldWrites.recordLeaderSearch(
+                        call,
+                        new RequestException(
+                                RequestException.Kind.UNAVAILABLE,
+                                String.valueOf(retry.cause().getMessage())));
+            } else {
+                heldWrites.endLeaderSearch(call.getRange());
+            }
         }
         int doublingCount = call.countRepeatedAttempts() - 1;
         if (isPageExpired(call)) {
@@ -409,6 +423,17 @@ public final class ShardCoordinator {
                         && call.getAttemptCount() > 0
                         && (call.getTargetId() != leaderId || call.getDestinationId() != leaderId))
                 .forEach(call -> startAttempt(call, leaderId));
+        ranges.stream().forEach(heldWrites::handleNewLeader);
+    }
+
+    private void handleLostAttempt(Call call) {
+        if (call.getOperation().isWrite()) {
+            relays.recordFailure(call);
+            call.abandonAttempt();
+            heldWrites.restartWrite(call);
+        } else {
+            repeatAttempt(call);
+        }
     }
 
     private void repeatAttempt(Call call) {

@@ -1,7 +1,10 @@
 package io.rangeview.flow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
 import java.util.concurrent.TimeUnit;
@@ -11,11 +14,15 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Whether one shard has working links to a majority of the members. A link that keeps failing soon after it connects, as one that
- * loses large packets does, does not work even while it is connected. Only the shard's event loop calls it.
+ * loses large packets does, does not work even while it is connected. That holds only while its peer is in full
+ * service, so that a fault of all links does not make all nodes refuse. Only the shard's event loop calls it.
  */
 public final class Connectivity {
     /** A link that fails sooner after it has connected is flapping. */
-    static final long MIN_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long STABLE_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A flapping link works once it has outlasted its previous connection by this much. */
+    static final long EXTRA_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A saturated peer can be silent for less than this. */
     static final long MIN_DOWNTIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -26,22 +33,33 @@ public final class Connectivity {
     private static final class Link {
         long changeNanos;
         boolean followsOutage;
-        boolean isFlapping;
+        long requiredUptimeNanos;
     }
 
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadata;
+    private final LongPredicate isInFullService;
     private final Long2ObjectHashMap<Link> linksByPeerId = new Long2ObjectHashMap<>();
     private boolean hasMajority = true;
     private long majorityLossNanos;
     private boolean isIsolated;
+    private volatile boolean shouldShedClients;
 
-    public Connectivity(ShardRuntime runtime, Transport transport, Supplier<ClusterMetadata> metadata) {
+    public Connectivity(
+            ShardRuntime runtime,
+            Transport transport,
+            Supplier<ClusterMetadata> metadata,
+            LongPredicate isInFullService) {
+        this.isInFullService = isInFullService;
         this.runtime = runtime;
         this.transport = transport;
         this.metadata = metadata;
         transport.addPeerListener(this::handleReachabilityChange);
+    }
+
+    public boolean hasMajority() {
+        return hasMajority;
     }
 
     /** Returns whether the shard has lacked working links to a majority for longer than a reconnection takes. */
@@ -49,11 +67,19 @@ public final class Connectivity {
         return isIsolated;
     }
 
+    /**
+     * Returns whether this node is one of several that are cut off together, and have nothing to offer clients. The one retry of a client
+     * that picks nodes at random may then be refused too. Any thread may call this.
+     */
+    public boolean shouldShedClients() {
+        return shouldShedClients;
+    }
+
     /** Returns true for this node too. */
     public boolean hasWorkingLink(long nodeId) {
         Link link = linksByPeerId.get(nodeId);
         return transport.isReachable(nodeId)
-                && (link == null || !link.isFlapping || runtime.getNowNanos() - link.changeNanos >= MIN_UPTIME_NANOS);
+                && (link == null || runtime.getNowNanos() - link.changeNanos >= link.requiredUptimeNanos);
     }
 
     /** Returns whether {@code predicate} holds for the ids of over half of the active members, or there are none. */
@@ -71,12 +97,27 @@ public final class Connectivity {
 
     /** Call it periodically. */
     public void updateState() {
+        linksByPeerId.forEachLong((peerId, link) -> {
+            if (link.requiredUptimeNanos > 0 && !isInFullService.test(peerId)) {
+                link.requiredUptimeNanos = 0;
+            }
+        });
         boolean hadMajority = hasMajority;
         hasMajority = isMajority(this::hasWorkingLink);
         if (hadMajority) {
             majorityLossNanos = runtime.getNowNanos();
         }
         isIsolated = !hasMajority && runtime.getNowNanos() - majorityLossNanos >= ISOLATION_DELAY_NANOS;
+        shouldShedClients = isIsolated && !transport.getReachablePeers().isEmpty() && !canServeAnyRange();
+    }
+
+    private boolean canServeAnyRange() {
+        return metadata.get().ranges().stream()
+                        .anyMatch(placement -> RangePlacement.isMajority(placement.getVoters(), this::hasWorkingLink))
+                || metadata.get().schema().getViews().stream()
+                        .anyMatch(view -> TimeUnit.MILLISECONDS.toNanos(
+                                        requireNonNull(view.view()).maxStalenessMillis())
+                                > ServiceLimits.MAX_VIEW_LAG_NANOS);
     }
 
     private void handleReachabilityChange(long peerId, boolean isReachable) {
@@ -87,12 +128,14 @@ public final class Connectivity {
             linksByPeerId.put(peerId, link);
         } else if (isReachable) {
             link.followsOutage = nowNanos - link.changeNanos >= MIN_DOWNTIME_NANOS;
-            link.isFlapping &= link.followsOutage;
+            link.requiredUptimeNanos = link.followsOutage ? link.requiredUptimeNanos : 0;
         } else {
-            link.isFlapping = link.followsOutage && nowNanos - link.changeNanos < MIN_UPTIME_NANOS;
+            long uptimeNanos = nowNanos - link.changeNanos;
+            link.requiredUptimeNanos =
+                    link.followsOutage && uptimeNanos < STABLE_UPTIME_NANOS ? uptimeNanos + EXTRA_UPTIME_NANOS : 0;
         }
         link.changeNanos = nowNanos;
-        if (isIsolated) {
+        if (!isReachable || !hasMajority) {
             updateState();
         }
     }

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
  * The token bucket behind the {@link MaintenanceBudget}s of all shards of one node. Thread-safe.
  *
  * <p>The rate halves after a probe that met a queue, and grows after one that did not, if the rate held work back. So it
- * settles where about 4% of the probes meet a queue. Nothing but a probe changes it: a node that is slow without any
- * maintenance stays at its {@link MinimumRates}.
+ * settles where about 4% of the probes meet a queue. A node that is slow without any maintenance stays at its {@link MinimumRates}.
+ * Beside clients, new work also starts there, because the rate of earlier work says nothing about its cost.
  *
  * <p>A chunk is released first and paid for afterwards. One whose slack has passed waits only for the cost of other such chunks.
  * Otherwise a restore, which asks for one chunk at a time, would wait for a chunk of cleanup before each of its own.
@@ -23,6 +23,7 @@ public final class MaintenanceBucket {
     static final long INITIAL_BYTES_PER_SECOND = 256 << 20;
     private static final double INCREASE_FACTOR = 1.03;
     private static final long RATE_UPDATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long RESTART_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long NO_TIMER = Long.MAX_VALUE;
 
     /** Unused tokens accumulate for this long, which makes up for late timers. */
@@ -43,6 +44,8 @@ public final class MaintenanceBucket {
     private MinimumRates minimumRates = MinimumRates.SMALL_NODE;
     private Supplier<MinimumRates> minimumRateSupplier = () -> MinimumRates.SMALL_NODE;
     private long rateUpdateNanos;
+    private long lastChunkNanos;
+    private long lastCopyChunkNanos;
     private long nextSequence;
     private long allChunksPaidNanos;
     private long overdueChunksPaidNanos;
@@ -84,6 +87,7 @@ public final class MaintenanceBucket {
             rateUpdateNanos = getNowNanos() + RATE_UPDATE_INTERVAL_NANOS;
             minimumRates = minimumRateSupplier.get();
         }
+        restartRateForNewWork(chunk.priority());
         waiters.add(new Waiter(chunk, getNowNanos() + chunk.priority().getSlackNanos(), nextSequence++));
         releaseChunks();
     }
@@ -97,6 +101,17 @@ public final class MaintenanceBucket {
             bytesPerSecond = Math.max(minimumRates.scanRate(), bytesPerSecond / 2);
         }
         hasDelayedWork = isRateLimiting();
+    }
+
+    /** Cleanup hardly ever pauses on a busy node, so it does not hide the start of a copy. */
+    private void restartRateForNewWork(MaintenancePriority priority) {
+        boolean isCopy = priority != MaintenancePriority.SCRUB;
+        long nowNanos = getNowNanos();
+        if (nowNanos - (isCopy ? lastCopyChunkNanos : lastChunkNanos) >= RESTART_IDLE_NANOS && hasForegroundWork()) {
+            bytesPerSecond = minimumRates.scanRate();
+        }
+        lastChunkNanos = nowNanos;
+        lastCopyChunkNanos = isCopy ? nowNanos : lastCopyChunkNanos;
     }
 
     private void releaseChunks() {

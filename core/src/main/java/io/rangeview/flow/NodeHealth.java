@@ -45,6 +45,8 @@ public final class NodeHealth {
     private long latestPeerDelayNanos;
     private long previousPeerDelayNanos;
     private long nextNoticeNanos;
+    private boolean isAwaitingMessage;
+    private boolean areAllPeersSilent;
 
     public NodeHealth(
             ShardRuntime runtime,
@@ -68,6 +70,11 @@ public final class NodeHealth {
         return nodeId == runtime.nodeId() ? detector.isSlow() : noticeNanosByNodeId.containsKey(nodeId);
     }
 
+    /** Returns whether no peer has sent a ping or a reply for a whole round, although some still count as reachable. */
+    public boolean areAllPeersSilent() {
+        return areAllPeersSilent;
+    }
+
     /** Returns the duration of the last {@link QueueProbe}. */
     public long getQueueNanos() {
         return probeNanos;
@@ -77,6 +84,8 @@ public final class NodeHealth {
         long nowNanos = runtime.getNowNanos();
         noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
         List<Long> peerIds = transport.getReachablePeers();
+        areAllPeersSilent = isAwaitingMessage && !peerIds.isEmpty();
+        isAwaitingMessage = !peerIds.isEmpty();
         // The round trip to a single peer may be long because of that peer.
         long writeDelayNanos = (peerIds.size() > 1 ? roundTripNanos : 0) + measureQueueNanos(nowNanos);
         long backlogNanos = applyBacklogNanos.getAsLong();
@@ -135,6 +144,8 @@ public final class NodeHealth {
 
     private void handleMessage(long senderId, ByteReader reader) {
         HealthMessage message = HealthMessage.readFrom(reader);
+        isAwaitingMessage = false;
+        areAllPeersSilent = false;
         switch (message.kind()) {
             case PING -> sendMessage(senderId, HealthMessage.Kind.PING_REPLY, message.pingNanos());
             case PING_REPLY -> handlePingReply(senderId, message);

@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.LocalReplica;
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaReconciler;
 import io.rangeview.coordinator.CoordinatorEnvironment;
 import io.rangeview.coordinator.ShardCoordinator;
@@ -104,6 +105,7 @@ final class Shard {
     private final PeerCopyShard restoreShard = new PeerCopyShard();
     private final List<Runnable> metadataListeners = new ArrayList<>();
     private ClusterMetadata metadata;
+    private boolean isMoveTarget;
 
     /** What all shards of a node share besides its environment. */
     record SharedState(
@@ -138,7 +140,7 @@ final class Shard {
         this.loads = new LoadDirectory(runtime, transport);
         this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
-        this.connectivity = new Connectivity(runtime, transport, this::getMetadata);
+        this.connectivity = new Connectivity(runtime, transport, this::getMetadata, loads::isInFullService);
         this.disk = environment.disk();
         this.diskAdmission = new DiskAdmission(runtime, transport, disk, this::getMetadata);
         raftHost.setAppendPolicy(diskAdmission::mayAppend);
@@ -197,8 +199,14 @@ final class Shard {
                 shared.viewControl(),
                 connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
-        this.lifecycle =
-                new ShardLifecycle(runtime, replayMonitor, connectivity, loads, replicas, environment.isCompilerBusy());
+        this.lifecycle = new ShardLifecycle(
+                runtime,
+                replayMonitor,
+                connectivity,
+                loads,
+                replicas,
+                () -> isMoveTarget,
+                environment.isCompilerBusy());
         this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
 
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {
@@ -230,6 +238,9 @@ final class Shard {
         new RowBoundsScanner(runtime, maintenanceBudget, replicas::listReplicas).start();
         addMetadataListener(replicas::handleMetadataChange);
         addMetadataListener(views::handleMetadataChange);
+        addMetadataListener(() -> isMoveTarget = metadata.ranges().stream()
+                .map(RangePlacement::move)
+                .anyMatch(move -> move != null && move.targetId() == runtime.nodeId()));
         metadataService.addListener(getLoop(), newMetadata -> {
             metadata = newMetadata;
             metadataListeners.forEach(Runnable::run);
@@ -367,7 +378,7 @@ final class Shard {
                 () -> metadata,
                 loads,
                 diskAdmission,
-                new ProposalQuota(shared.memory(), runtime.shardIndex()),
+                new ProposalQuota(shared.memory(), runtime),
                 shared.partSender(),
                 deleteSteps,
                 cleanupSteps);
@@ -381,6 +392,7 @@ final class Shard {
                 this::getMetadata,
                 loads,
                 connectivity,
+                health::areAllPeersSilent,
                 lifecycle::defersConnections,
                 this::shouldAvoid,
                 viewStore::exceedsScanCache,

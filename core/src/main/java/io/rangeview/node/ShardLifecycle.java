@@ -20,6 +20,8 @@ import java.util.function.BooleanSupplier;
  * <p>A shard that has been paused, or cut off twice within a minute, is likely to fail again. It takes no leadership during a hold-down
  * time, and after a pause no new connection either, because it could not refuse their requests in the next pause.
  *
+ * <p>A new node has no load until it gets ranges. It accepts clients at once, and leaderships gradually from then on.
+ *
  * <p>A shard declines work only while a majority of the nodes is in full service.
  */
 final class ShardLifecycle {
@@ -33,6 +35,7 @@ final class ShardLifecycle {
     private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ShardRuntime runtime;
+    private final BooleanSupplier isReceivingRanges;
     private final ReplayMonitor replayMonitor;
     private final Connectivity connectivity;
     private final LoadDirectory loads;
@@ -41,6 +44,7 @@ final class ShardLifecycle {
     private final ServiceRamp ramp = new ServiceRamp();
     private final CompletableFuture<Void> clientReadiness = new CompletableFuture<>();
     private boolean isWarm;
+    private boolean isCodeCold = true;
     private boolean isStopping;
     private boolean wasIsolated;
     private long returnNanos;
@@ -55,6 +59,7 @@ final class ShardLifecycle {
             Connectivity connectivity,
             LoadDirectory loads,
             ReplicaHost replicas,
+            BooleanSupplier isReceivingRanges,
             BooleanSupplier isCompilerBusy) {
         this.runtime = runtime;
         this.replayMonitor = replayMonitor;
@@ -62,6 +67,7 @@ final class ShardLifecycle {
         this.loads = loads;
         this.writeLoad = new WriteLoadMeter(runtime, replicas);
         this.isCompilerBusy = isCompilerBusy;
+        this.isReceivingRanges = isReceivingRanges;
         this.lastTickNanos = runtime.getNowNanos();
         this.holdDownEndNanos = lastTickNanos;
         this.returnNanos = lastTickNanos - FLAP_INTERVAL_NANOS;
@@ -99,17 +105,33 @@ final class ShardLifecycle {
             defersConnections = false;
         }
         boolean isReplaying = replayMonitor.pollReplay();
-        if (!ramp.isFinished()) {
+        boolean awaitsFirstLoad = ramp.isFinished() && isCodeCold && isReceivingRanges.getAsBoolean();
+        if (!ramp.isFinished() || awaitsFirstLoad) {
             writeLoad.takeSample(isReplaying);
-            if (!isReplaying && !isHeldDown) {
-                advanceRamp(elapsedNanos, viewLagNanos);
-            }
         }
-        if (isStopping || isReplaying) {
-            return new LoadReport(viewLagNanos, isStopping ? NodePhase.STOPPING : NodePhase.REPLAYING, 0);
+
+        if (awaitsFirstLoad && writeLoad.isHigh()) {
+
+            ramp.restart();
         }
+        if (!ramp.isFinished() && !isReplaying && !isHeldDown) {
+            advanceRamp(elapsedNanos, viewLagNanos);
+        }
+        NodePhase phase = getPhase(isReplaying);
         return new LoadReport(
-                viewLagNanos, isWarm ? NodePhase.SERVING : NodePhase.WARMING_UP, ramp.getLeadershipPercent());
+                viewLagNanos,
+                phase,
+                phase.isOutOfService() || connectivity.isIsolated() ? 0 : ramp.getLeadershipPercent());
+    }
+
+    private NodePhase getPhase(boolean isReplaying) {
+        if (isStopping) {
+            return NodePhase.STOPPING;
+        }
+        if (isReplaying) {
+            return replayMonitor.getCompletion().isDone() ? NodePhase.RETURNING : NodePhase.REPLAYING;
+        }
+        return isWarm ? NodePhase.SERVING : NodePhase.WARMING_UP;
     }
 
     private void detectReturn(long nowNanos, long elapsedNanos) {
@@ -135,10 +157,13 @@ final class ShardLifecycle {
         if (writeLoad.isHigh()) {
             ramp.advance(
                     elapsedNanos,
-                    (!isWarm && isCompilerBusy.getAsBoolean()) || viewLagNanos >= ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+                    (isCodeCold && isCompilerBusy.getAsBoolean())
+                            || viewLagNanos >= ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+            isCodeCold &= !ramp.isFinished();
         } else {
             ramp.finish();
         }
+
         isWarm |= ramp.isFinished();
         if (ramp.acceptsClients() || !hasServingPeers) {
             clientReadiness.complete(null);

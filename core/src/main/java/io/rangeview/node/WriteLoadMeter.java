@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides whether a shard's ranges commit more writes than it could lead at once after a return. Not thread-safe. */
 final class WriteLoadMeter {
-    private static final double MIN_HIGH_ENTRIES_PER_SECOND = 1_000;
+    private static final double MIN_HIGH_ENTRIES_PER_SECOND = 500;
     private static final long MIN_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
     private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -15,7 +15,7 @@ final class CutHistoryTest {
     void failsJobAfterRepeatedSchemaChangesAlthoughTheSnapshotsOpen() {
         for (int count = 1; count < 40; count++) {
             assertThat(history.recordSchemaChange().getKind()).isEqualTo(BackupException.Kind.UNAVAILABLE);
-            history.clearFailures();
+            history.recordSuccess();
         }
 
         BackupException failure = history.recordSchemaChange();
@@ -33,6 +33,9 @@ final class CutHistoryTest {
         }
 
         assertThat(factors).containsExactly(1, 2, 4, 8, 8);
+
+        history.recordSuccess();
+        assertThat(history.getTimeoutFactor()).isEqualTo(8);
     }
 
     @Test

@@ -131,6 +131,17 @@ final class MaintenanceBudgetTest {
     }
 
     @Test
+    void startsNewWorkAtTheMinimumRateBesideClients() {
+        recordClientRequests();
+        simulator.runFor(Duration.ofSeconds(30));
+        copyChunks(budget, REBUILD);
+        simulator.runFor(Duration.ofMillis(250));
+
+        assertThat(copiedBytes.get(REBUILD)).isBetween(4 * MIB, 8 * MIB);
+        assertThat(measureBytesPerSecond(REBUILD)).isGreaterThan(1000 * MIB);
+    }
+
+    @Test
     void waitsWhileTheStoreIsNearWriteStall() {
         recordClientRequests();
         copyChunks(budget, RESTORE);

@@ -62,8 +62,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.queue = new ResponseQueue(channel, usage, readWindow::requestStart);
         this.format = new WireFormat(queue, usage);
         this.responses = new ResponseWriter(server, queue, usage, format);
-        this.session =
-                new ClientSession(server, channel, responses, format, usage, readWindow, queue::setReadingSuspended);
+        this.session = new ClientSession(
+                server, channel, responses, format, usage, readWindow, queue::setReadingSuspended, this::closeWhenIdle);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 

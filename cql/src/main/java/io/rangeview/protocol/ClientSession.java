@@ -79,11 +79,13 @@ final class ClientSession {
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
     private final RequestPacer pacer;
+    private final Runnable idleCloser;
     private final PlanMemoryQueue planMemoryQueue;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
     private Driver driver = Driver.OTHER;
+    private boolean isShed;
     private ClientState client;
 
     ClientSession(
@@ -93,8 +95,10 @@ final class ClientSession {
             WireFormat format,
             InFlightUsage usage,
             ReadWindow readWindow,
-            Consumer<Boolean> readingSuspender) {
+            Consumer<Boolean> readingSuspender,
+            Runnable idleCloser) {
         this.server = server;
+        this.idleCloser = idleCloser;
         this.channel = channel;
         this.loop = channel.eventLoop();
         this.requests = new RequestTracker(
@@ -289,6 +293,11 @@ final class ClientSession {
             server.errors().countRefusal(error.code);
         }
         responses.writeMessage(streamId, traceId, sentResponse);
+        // The known drivers retry on a replica in another rack, and closing would fail their requests in transit.
+        if (driver == Driver.OTHER && !isShed && server.database().shouldShedClients()) {
+            isShed = true;
+            idleCloser.run();
+        }
     }
 
     private static Message createSupported() {
@@ -337,6 +346,7 @@ final class ClientSession {
             client = createClient(clientId, client.address());
         }
         requests.setDriver(driver, clientId != null);
+
         client = client.withDriverTraits(driver.getTraits());
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;

@@ -46,6 +46,9 @@ final class FakeDatabase {
     volatile boolean isIsolated;
     final AtomicInteger timeConfirmationCount = new AtomicInteger();
     final Set<Long> stoppingNodeIds = ConcurrentHashMap.newKeySet();
+    final AtomicInteger deferralCheckCount = new AtomicInteger();
+    volatile boolean defersConnections;
+    volatile boolean shouldShedClients;
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -92,6 +95,17 @@ final class FakeDatabase {
 
         NodeView(long nodeId) {
             this.nodeId = nodeId;
+        }
+
+        @Override
+        public boolean shouldShedClients() {
+            return shouldShedClients;
+        }
+
+        @Override
+        public boolean defersConnections() {
+            deferralCheckCount.incrementAndGet();
+            return defersConnections;
         }
 
         @Override

@@ -64,7 +64,7 @@ import org.slf4j.LoggerFactory;
  * One start of one node id: it assembles the node, serves until the first {@link StopReason}, and closes everything in
  * reverse order. The CQL port opens only when the node is a member of a cluster whose ranges are placed, so that no
  * driver sees an empty ring; when the metadata lists no address from before a move or copy, so that no driver goes there;
- * and when it has replayed its log, so that no request competes with that.
+ * and when it has replayed its log and begun to warm up, so that no request competes with that.
  */
 final class NodeInstance {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
@@ -251,7 +251,7 @@ final class NodeInstance {
         AdministeredNodeAdapter adapter = new AdministeredNodeAdapter(
                 identity, configuration.address(), node, storage, localStatusSupplier, statusExchange, internodeServer);
         AdminServer adminServer = startAdminServer(adapter, security);
-        if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitReplay())) {
+        if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitClientReadiness())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));
         }
         if (origin.isCopied()

@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Locale;
 
 /** The limits within which a write rate counts. A wrong answer anywhere in the run also fails them. */
-final class ServiceLimits {
+public final class ServiceLimits {
     static final int MAX_WRITE_P99_MILLIS = 20;
 
     private ServiceLimits() {}
 
     /** Returns one line for each limit that was exceeded. */
-    static List<String> findExceededLimits(Statistics statistics) {
+    public static List<String> findExceededLimits(Statistics statistics) {
         List<String> exceeded = new ArrayList<>();
         checkLatency(exceeded, "write p99", statistics.writeLatency().p99Millis(), MAX_WRITE_P99_MILLIS);
         checkLatency(exceeded, "read p99", statistics.readLatency().p99Millis(), 50);

@@ -6,6 +6,7 @@ import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.history.WriteRecord;
 import io.rangeview.bench.report.Rate;
+import io.rangeview.bench.report.ServiceLimits;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
 import io.rangeview.bench.workload.ConnectionOptions;
@@ -13,6 +14,7 @@ import io.rangeview.bench.workload.NiloWorkload;
 import io.rangeview.bench.workload.RestoredTables;
 import io.rangeview.bench.workload.TrafficOptions;
 import io.rangeview.cli.chaos.ChaosCluster;
+import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.local.LocalNode;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,9 @@ import java.util.TreeMap;
 public final class DrillTraffic implements AutoCloseable {
     private static final Duration PEAK_MEASUREMENT_DURATION = Duration.ofSeconds(10);
     private static final int LAG_PROBES_PER_SECOND = 100;
+    private static final List<Integer> SEARCHED_PEAK_PERCENTS = List.of(75, 60, 48, 38, 30, 24, 18, 12);
+    private static final Duration SETTLING_DURATION = Duration.ofSeconds(1);
+    private static final Duration SEARCH_STEP_DURATION = Duration.ofSeconds(5);
     /** Requests to a silent node stay in flight, and must not hold up the schedule of the others. */
     private static final int IN_FLIGHT_SECONDS = 4;
 
@@ -33,6 +38,12 @@ public final class DrillTraffic implements AutoCloseable {
     private final NiloWorkload workload;
     private final NodeProbe probe;
     private final StatisticsWindow window;
+
+    /** What a relative rate refers to. */
+    enum RateBasis {
+        PEAK,
+        RATE_WITHIN_LIMITS
+    }
 
     /** What the clients saw in one interval. */
     record Interval(Statistics workload, ProbeSamples probes) {
@@ -54,8 +65,8 @@ public final class DrillTraffic implements AutoCloseable {
         this.window = workload.openStatisticsWindow();
     }
 
-    /** Loads the rows, warms the nodes up, and leaves the traffic running. A percentage is that of the measured peak. */
-    public void startTraffic(Rate rate, Duration warmUpDuration) throws InterruptedException {
+    /** Loads the rows, warms the nodes up, and leaves the traffic running. A percentage is that of {@code basis}. */
+    void startTraffic(Rate rate, RateBasis basis, Duration warmUpDuration) throws InterruptedException {
         workload.createTable();
         for (ShipmentView view : ShipmentView.values()) {
             workload.createView(view);
@@ -68,12 +79,12 @@ public final class DrillTraffic implements AutoCloseable {
         double peakRate = measurePeak(warmUpDuration);
         int writesPerSecond = switch (rate) {
             case Rate.Fixed(int fixedRate) -> fixedRate;
-            case Rate.Relative(int percent) -> (int) Math.ceil(peakRate * percent / 100);
+            case Rate.Relative(int percent) ->
+                (int) Math.ceil((basis == RateBasis.PEAK ? peakRate : findRateWithinLimits(peakRate)) * percent / 100);
             case Rate.Maximum _ -> (int) Math.ceil(peakRate);
         };
         report.printResult("Load: " + writesPerSecond + " writes/s");
-        int maxInFlight = Math.max(TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT, IN_FLIGHT_SECONDS * writesPerSecond);
-        workload.startTraffic(new TrafficOptions(writesPerSecond, maxInFlight, LAG_PROBES_PER_SECOND, true));
+        startOpenLoop(writesPerSecond);
         probe.start();
         Thread.sleep(PEAK_MEASUREMENT_DURATION);
         takeInterval();
@@ -129,6 +140,30 @@ public final class DrillTraffic implements AutoCloseable {
     private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
         return ConnectionOptions.of(
                 cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList());
+    }
+
+    private void startOpenLoop(int writesPerSecond) {
+        int maxInFlight = Math.max(TrafficOptions.DEFAULT_OPEN_LOOP_IN_FLIGHT, IN_FLIGHT_SECONDS * writesPerSecond);
+        workload.startTraffic(new TrafficOptions(writesPerSecond, maxInFlight, LAG_PROBES_PER_SECOND, true));
+    }
+
+    private int findRateWithinLimits(double peakRate) throws InterruptedException {
+        for (int percent : SEARCHED_PEAK_PERCENTS) {
+            int writesPerSecond = (int) Math.ceil(peakRate * percent / 100);
+            startOpenLoop(writesPerSecond);
+            Thread.sleep(SETTLING_DURATION);
+            window.takeStatistics();
+            Thread.sleep(SEARCH_STEP_DURATION);
+            List<String> exceededLimits = ServiceLimits.findExceededLimits(window.takeStatistics());
+            workload.stopTraffic();
+            if (exceededLimits.isEmpty()) {
+                report.printResult("Within the service limits: " + writesPerSecond + " writes/s");
+                return writesPerSecond;
+            }
+            report.printProgress("At " + writesPerSecond + " writes/s: " + String.join(", ", exceededLimits));
+        }
+        throw new CommandException("the cluster exceeds the service limits at " + SEARCHED_PEAK_PERCENTS.getLast()
+                + "% of its peak; give --rate as a number");
     }
 
     private double measurePeak(Duration warmUpDuration) throws InterruptedException {

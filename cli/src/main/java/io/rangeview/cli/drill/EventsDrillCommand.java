@@ -36,6 +36,11 @@ final class EventsDrillCommand extends TrafficDrillCommand {
             description = "How long the measurement continues after an event (default: ${DEFAULT-VALUE}).")
     int recoverySeconds = 5;
 
+    EventsDrillCommand() {
+        rateText = "60%";
+        rateBasis = DrillTraffic.RateBasis.RATE_WITHIN_LIMITS;
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkOptionRange("--outage-seconds", outageSeconds, 0, 3_600);

@@ -19,11 +19,14 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
     @Option(
             names = "--rate",
             paramLabel = "N|P%%",
-            description = "Writes a second, or a share of the measured peak (default: 50%%).")
+            description =
+                    "Writes a second, or a share of the measured peak (default: 50%%). For events, a share of the highest rate within the service limits (default: 60%%).")
     String rateText = "50%";
 
     @Option(names = "--warm-up-seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int warmUpSeconds = 60;
+
+    DrillTraffic.RateBasis rateBasis = DrillTraffic.RateBasis.PEAK;
 
     /** The steps of one drill while the traffic runs. */
     @FunctionalInterface
@@ -45,7 +48,7 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
         return runDrill(initialNodeCount, maxNodeCount, (cluster, report) -> {
             var traffic = new DrillTraffic(cluster, options, report);
             try (traffic) {
-                traffic.startTraffic(rate, Duration.ofSeconds(warmUpSeconds));
+                traffic.startTraffic(rate, rateBasis, Duration.ofSeconds(warmUpSeconds));
                 drill.runSteps(cluster, traffic, report);
                 traffic.checkAnswers();
             }

@@ -336,7 +336,7 @@ public final class WriteProposer {
             return;
         }
         SchemaQuota quota = environment.quota().getSchemaQuota();
-        if (quota.isExhausted()) {
+        if (quota.isExhausted(isUrgent || invalidatesPlans(schema))) {
             quota.addWaiter(schemaProposal, isUrgent);
             return;
         }
@@ -349,6 +349,13 @@ public final class WriteProposer {
             pendingSchemaBytes += command.length;
             quota.reserveBytes(command.length);
         }
+    }
+
+    /** The client of such a change waits until every range has it. */
+    private boolean invalidatesPlans(Schema newSchema) {
+        Schema oldSchema = replica.getSchema().getSchema();
+        return oldSchema.listNamedTables().stream()
+                .anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()));
     }
 
     /** A committed entry may leave memory, so the Raft host's budget bounds it from then on. */

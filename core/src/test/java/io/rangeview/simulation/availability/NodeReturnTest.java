@@ -11,6 +11,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,22 @@ final class NodeReturnTest {
         cluster.runFor(Duration.ofSeconds(4));
         assertThat(countLeaderships(machine)).isEqualTo(initialLeaderCount);
         assertThat(getPhase(machine)).isEqualTo(NodePhase.SERVING);
+    }
+
+    @Test
+    void givesANewNodeItsLeadershipsGradually() {
+        sendWrites(0);
+        Machine newMachine = cluster.getCluster().addMachine();
+        newMachine.setCompilerBusy(true);
+        newMachine.start();
+        cluster.runFor(Duration.ofSeconds(8));
+        assertThat(cluster.getStatus(newMachine).replicas()).hasSizeGreaterThanOrEqualTo(16);
+        long earlyLeaderCount = countLeaderships(newMachine);
+
+        newMachine.setCompilerBusy(false);
+        cluster.runFor(Duration.ofSeconds(8));
+
+        assertThat(2 * earlyLeaderCount).isLessThan(countLeaderships(newMachine));
     }
 
     @Test
@@ -104,6 +121,48 @@ final class NodeReturnTest {
     }
 
     @Test
+    void sendsNoWriteWhileAllPeersAreSilentSoThatItCanBeRefused() {
+        network.isolate(machine.getAddress());
+        cluster.runFor(Duration.ofMillis(550));
+        CompletableFuture<Void> write = startWrite(machine, 1);
+        cluster.runFor(Duration.ofMillis(950));
+
+        assertRefusedAtOnce(write);
+    }
+
+    @Test
+    void sendsTheHeldWritesAfterAShortSilence() {
+        network.isolate(machine.getAddress());
+        cluster.runFor(Duration.ofMillis(550));
+        CompletableFuture<Void> write = startWrite(machine, 1);
+        cluster.runFor(Duration.ofMillis(20));
+        network.healPartitions();
+
+        cluster.waitFor(write);
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    void shedsClientsOnlyIfItIsCutOffTogetherWithOtherNodes() {
+        ShipmentCluster sixNodes = new ShipmentCluster(1, 6, 8);
+        List<InetSocketAddress> addresses =
+                sixNodes.getMachines().stream().map(Machine::getAddress).toList();
+        Database database = sixNodes.waitFor(
+                sixNodes.call(sixNodes.getMachine(0), node -> CompletableFuture.completedFuture(node.getDatabase())));
+        sixNodes.getCluster()
+                .getNetwork()
+                .partition(
+                        List.of(addresses.get(0), addresses.get(3)),
+                        List.of(addresses.get(1), addresses.get(2), addresses.get(4), addresses.get(5)));
+        sixNodes.runFor(Duration.ofSeconds(2));
+        assertThat(database.shouldShedClients()).isTrue();
+
+        sixNodes.getCluster().getNetwork().isolate(addresses.getFirst());
+        sixNodes.runFor(Duration.ofSeconds(2));
+        assertThat(database.shouldShedClients()).isFalse();
+    }
+
+    @Test
     void refusesWritesWhileItsLinksFlap() {
         for (int cycle = 0; cycle < 2; cycle++) {
             isolateMachine(Duration.ofSeconds(3));
@@ -112,14 +171,28 @@ final class NodeReturnTest {
         assertThat(getDatabase(machine).isReachable(peer.getDisk().getNodeId())).isTrue();
         assertRefusedAtOnce(startWrite(machine, 1));
 
-        cluster.runFor(Duration.ofSeconds(3));
+        cluster.runFor(Duration.ofSeconds(5));
         cluster.waitFor(startWrite(machine, 1));
+    }
+
+    @Test
+    void servesAtOnceAfterAllLinksHaveFlapped() {
+        for (int cycle = 0; cycle < 2; cycle++) {
+            network.isolate(peer.getAddress());
+            isolateMachine(Duration.ofSeconds(3));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        List<CompletableFuture<Void>> writes =
+                cluster.getMachines().stream().map(each -> startWrite(each, 1)).toList();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
     }
 
     @Test
     void takesNoLeadershipForAWhileAfterItsSecondPartition() {
         isolateMachine(Duration.ofSeconds(12));
-        cluster.runFor(Duration.ofSeconds(7));
+        cluster.runFor(Duration.ofSeconds(12));
         assertThat(countLeaderships(machine)).isEqualTo(initialLeaderCount);
 
         isolateMachine(Duration.ofSeconds(12));

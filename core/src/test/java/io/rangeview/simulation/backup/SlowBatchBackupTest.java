@@ -12,17 +12,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Keyspace;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SlowBatchBackupTest {
-    @Test
-    void backupEndsWhileBatchesTakeLongerThanTheFirstHold() {
+    @ParameterizedTest(name = "with schema changes: {0}")
+    @ValueSource(booleans = {false, true})
+    void backupEndsWhileBatchesTakeLongerThanTheFirstHold(boolean hasSchemaChanges) {
         ShipmentCluster cluster = new ShipmentCluster(1, 3, 4);
         cluster.getMachines()
                 .forEach(machine ->
@@ -30,6 +34,15 @@ final class SlowBatchBackupTest {
 
         long jobId = startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
         for (int batch = 0; batch < 2_000 && !findJob(cluster, jobId).state().isTerminal(); batch++) {
+            if (hasSchemaChanges && batch % 80 == 0) {
+                var keyspace = new Keyspace("keyspace" + batch, Map.of(), true);
+                cluster.getMachine(0)
+                        .callNode(node -> node.getDatabase()
+                                .changeSchema(schema -> schema.withContent(
+                                        Stream.concat(schema.keyspaces().stream(), Stream.of(keyspace))
+                                                .toList(),
+                                        schema.tables())));
+            }
             var parts = List.of(
                     createWrite(cluster, Shipments.TABLE, 2 * batch, batch, WriteTimestamp.NONE),
                     createWrite(cluster, Shipments.TABLE, 2 * batch + 1, batch, WriteTimestamp.NONE));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.coordinator.admission.BulkWindow;
 import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.backup.BackupFixtures;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes whose one simulated core is so slow that a few hundred writes a second saturate it. All times are simulated. */
 final class SaturatedNodeTest {
-    private static final int SEED_COUNT = 4;
+    private static final int SEED_COUNT = 30;
     private static final int RANGE_COUNT = 8;
     private static final int COST_FACTOR = 300;
     private static final int WRITER_COUNT = 128;
@@ -72,7 +73,7 @@ final class SaturatedNodeTest {
     @Test
     @ExpectedFailure(message = "[failed view reads]")
     void viewReadsAreAnsweredDuringAndAfterThePartitionOfOneNode() {
-        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+        for (int seed = 1; seed <= SEED_COUNT && failureCount == 0; seed++) {
             ShipmentCluster cluster = createCluster(seed, RANGE_COUNT, COST_FACTOR - 20);
             startWriters(cluster, WRITER_COUNT, 1);
 
@@ -86,22 +87,20 @@ final class SaturatedNodeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed writes]")
     void writesSucceedAsTheBuildOfManyRangesStarts() {
         ShipmentCluster cluster = createCluster(1, 512, COST_FACTOR * 2 / 3);
         Machine machine = cluster.getMachine(0);
 
         machine.callNode(
                 node -> node.getDatabase().changeSchema(schema -> schema.withTable(Shipments.createDepotView(3))));
-        writeSlowly(cluster);
+        writeUntilJobsEnd(cluster);
 
         assertThat(failureCount).as("failed writes").isZero();
     }
 
     @Test
-    @ExpectedFailure(message = "[failed writes]")
     void writesSucceedAsABusyNodeDies() {
-        // Only a few seeds show the bug.
+        // Only in a few seeds does the election coincide with the loss of the connections.
         for (int seed = 1; seed <= 100; seed++) {
             ShipmentCluster cluster = createCluster(seed, RANGE_COUNT, COST_FACTOR / 5);
 
@@ -128,7 +127,6 @@ final class SaturatedNodeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed writes]")
     void writesSucceedAsTheRestoreOfManyRangesStarts() {
         ShipmentCluster cluster = createCluster(1, 512, 0);
         BackupFixtures.completeJob(cluster, JobKind.BACKUP, BackupFixtures.WHOLE_BACKUP);
@@ -154,6 +152,17 @@ final class SaturatedNodeTest {
         writeSteadily(createCluster(1, RANGE_COUNT, COST_FACTOR), 3);
 
         assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    private void writeUntilJobsEnd(ShipmentCluster cluster) {
+        for (int round = 0; round == 0 || (round < 10 && !hasFinishedJobs(cluster)); round++) {
+            writeSlowly(cluster);
+        }
+        assertThat(hasFinishedJobs(cluster)).isTrue();
+    }
+
+    private static boolean hasFinishedJobs(ShipmentCluster cluster) {
+        return cluster.getMachine(0).getMetadata().jobs().stream().allMatch(job -> job.state() == JobState.DONE);
     }
 
     /** Sends 10 writes a second for 20 s. */

@@ -383,9 +383,12 @@ final class PeerCopyTest {
         Machine damaged = cluster.getMachine(0);
         deleteLargeCells(damaged);
 
-        emptyTargetDisk();
-        cluster.waitUntilHealthy();
-        cluster.runFor(Duration.ofSeconds(10));
+        // Each copy chooses its source at random.
+        for (int round = 0; round < 4 && cluster.getCounter(damaged, Counter.PEER_COPIES) == 0; round++) {
+            emptyTargetDisk();
+            cluster.waitUntilHealthy();
+            cluster.runFor(Duration.ofSeconds(10));
+        }
 
         assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isPositive();
         assertThat(damaged.getMetadata().unreportedDrift().driftedSegmentCount())
