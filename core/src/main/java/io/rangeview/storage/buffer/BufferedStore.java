@@ -143,7 +143,7 @@ final class BufferedStore implements Stores, AutoCloseable {
                 sharedStore.getDirectory(),
                 new RetentionBudget(MAX_SPILLED_BUFFER_COUNT * bufferBytes),
                 sharedStore.getDisk());
-        this.prefetcher = new RowPrefetcher(key -> router.get(Family.ROWS, key), router::tryGetRows);
+        this.prefetcher = new RowPrefetcher(this::readDatabaseRow, this::readDatabaseRows);
         this.layers = new Layers(createBuffer(), createBuffer(), FlushStage.DURABLE);
         this.flushThread = Thread.ofPlatform().name(threadName).daemon().start(this::flushUntilClosed);
     }
@@ -494,7 +494,19 @@ final class BufferedStore implements Stores, AutoCloseable {
         return family == Family.ROWS ? prefetcher.readRow(key) : router.get(family, key);
     }
 
-    private boolean isOnlyInDatabase(byte[] rowKey) {
+    private byte @Nullable [] readDatabaseRow(byte[] key) {
+byte[] value = router.get(Family.ROWS, key);
+rowCacheLoader.recordRead(value);
+return value;
+}
+
+private List<byte @Nullable []> readDatabaseRows(List<byte[]> keys) {
+List<byte @Nullable []> values = router.tryGetRows(keys);
+values.forEach(rowCacheLoader::recordRead);
+return values;
+}
+
+private boolean isOnlyInDatabase(byte[] rowKey) {
         Layers currentLayers = layers;
         WriteBuffer uncopiedBuffer = currentLayers.findUncopiedBuffer();
         return !currentLayers.active().mayContainRow(rowKey)

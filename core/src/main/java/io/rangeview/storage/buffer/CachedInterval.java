@@ -13,13 +13,17 @@ final class CachedInterval {
     final int byteCount;
     final int checksum;
 
+/** Whether a {@linkplain ScanAdmissionPolicy.Miss#isLong long scan} has added the records. */
+final boolean isFromLongScan;
+
     /** Set before {@code blocks} are freed. */
     volatile boolean isRemoved;
 
     /** The number of flushes that have rewritten these keys since they were last read. */
     volatile int unreadRewriteCount;
 
-    CachedInterval(KeyRange keys, long epoch, int[] blocks, int byteCount, int checksum) {
+    CachedInterval(KeyRange keys, long epoch, int[] blocks, int byteCount, int checksum, boolean isFromLongScan) {
+this.isFromLongScan = isFromLongScan;
         this.keys = keys;
         this.epoch = epoch;
         this.blocks = blocks;

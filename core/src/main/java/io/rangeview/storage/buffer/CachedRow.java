@@ -92,16 +92,24 @@ record CachedRow(MemorySegment memory, long offset) {
         MemorySegment.copy(key, 0, memory, JAVA_BYTE, offset + HEADER_BYTES, key.length);
     }
 
-    /** Stores {@code value}, which must fit, uncompressed. */
-    void writeValue(byte[] value) {
+    boolean isCompressed() {
+return readShort(DICTIONARY_OFFSET) != NO_DICTIONARY;
+}
+
+/** Stores {@code compressedValue}, or {@code value} if that is null. It must fit. */
+void writeValue(byte[] value, byte @Nullable [] compressedValue, int dictionaryId) {
         memory.set(JAVA_INT_UNALIGNED, offset + CHECKSUM_OFFSET, Checksums.computeCrc32c(value));
         writeShort(VALUE_LENGTH_OFFSET, value.length);
-        writeStoredValue(value, NO_DICTIONARY);
+        if (compressedValue == null) {
+writeStoredValue(value, NO_DICTIONARY);
+} else {
+writeStoredValue(compressedValue, dictionaryId);
+}
     }
 
-    /** Shrinks this uncompressed record, if its value compresses. */
+    /** Shrinks this record, if its value compresses and is not compressed yet. */
     void compressValue(RowCompressor compressor) {
-        byte[] compressedValue = compressor.compressValue(copyValue().bytes());
+        byte[] compressedValue = isCompressed() ? null : compressor.compressValue(copyValue().bytes());
         if (compressedValue != null) {
             writeStoredValue(compressedValue, compressor.getDictionaryId());
             writeShort(SIZE_OFFSET, HEADER_BYTES + readShort(KEY_LENGTH_OFFSET) + compressedValue.length);

@@ -90,8 +90,11 @@ final class CachingIterator implements StoreIterator {
         IntervalCache cache = snapshot.cache();
         if (gaps.isEmpty()) {
             cache.recordHit();
-        } else if (cache.recordMiss(describeMiss())) {
-            gaps.forEach(GapIterator::offerRecords);
+        } else {
+ScanAdmissionPolicy.Miss miss = describeMiss();
+if (cache.recordMiss(miss)) {
+gaps.forEach(gap -> gap.offerRecords(miss.isLong()));
+}
         }
         cache.returnBuffer(cachedRecords);
         gaps.forEach(GapIterator::discardRecords);

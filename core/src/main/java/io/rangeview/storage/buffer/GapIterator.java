@@ -62,12 +62,12 @@ final class GapIterator implements StoreIterator {
         return records.getByteCount();
     }
 
-    void offerRecords() {
+    void offerRecords(boolean isLongScan) {
         boolean hasAllKeys = isExhausted && hasRecordedAll;
         if (hasAllKeys || records.getRecordCount() > 0) {
             KeyRange recordedKeys = hasAllKeys ? keys : getKeysThroughLastRecord();
             PackedRecords ascendingRecords = isReversed ? records.copyReversed() : records;
-            snapshot.cache().offerRecords(recordedKeys, ascendingRecords, snapshot.epoch());
+            snapshot.cache().offerRecords(recordedKeys, ascendingRecords, snapshot.epoch(), isLongScan);
         }
     }
 

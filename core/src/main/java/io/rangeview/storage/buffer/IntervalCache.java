@@ -92,7 +92,7 @@ final class IntervalCache implements AutoCloseable {
     /** Counts a scan that has read RocksDB, and returns whether it should add what it has read there. */
     boolean recordMiss(ScanAdmissionPolicy.Miss miss) {
         missCount.incrementAndGet();
-        return admissionPolicy.shouldAdmit(miss, intervals.getUsedBytes());
+        return admissionPolicy.shouldAdmit(miss, miss.isLong() ? intervals.getUsedBytes() : intervals.getShortScanBytes());
     }
 
     /** Returns an empty list. Reusing it costs less than growing a new one. */
@@ -111,11 +111,11 @@ final class IntervalCache implements AutoCloseable {
      * Adds all {@code records} that a snapshot of {@code snapshotEpoch} has in {@code keys}. It adds nothing instead of waiting
      * for the lock, because the flush that holds it has a low priority.
      */
-    void offerRecords(KeyRange keys, PackedRecords records, long snapshotEpoch) {
+    void offerRecords(KeyRange keys, PackedRecords records, long snapshotEpoch, boolean isLongScan) {
         if (lock.tryLock()) {
             try {
                 if (snapshotEpoch == epoch && !isClosed) {
-                    intervals.addRecords(keys, records, snapshotEpoch, 0);
+                    intervals.addRecords(keys, records, snapshotEpoch, 0, isLongScan);
                 }
             } finally {
                 lock.unlock();

@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import java.util.TreeMap;
 import io.rangeview.codec.Checksums;
 import io.rangeview.schema.KeyRange;
 import java.lang.invoke.VarHandle;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * readers take no lock.
  *
  * <p>Eviction cycles through the keys and ignores use. A scan that misses any key pays for a seek in every sorted run, so
- * evicting single unused intervals would make their neighbors worthless.
+ * evicting single unused intervals would make their neighbors worthless. The intervals of long scans save the fewest seeks for each byte, so a short scan evicts
+ * those first. A long scan evicts any, so that the cache follows a workload that changes.
  */
 final class IntervalMap implements AutoCloseable {
     /** A reader copies whole intervals, and a flush rewrites them. */
@@ -25,11 +27,14 @@ final class IntervalMap implements AutoCloseable {
 
     private final NavigableMap<byte[], CachedInterval> intervalsByStart =
             new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-    private final BlockPool pool;
+    private final NavigableMap<byte[], CachedInterval> longScanIntervalsByStart = new TreeMap<>(Arrays::compareUnsigned);
+private final BlockPool pool;
     private final long capacityBytes;
     private long freeHeapBytes;
     private byte[] nextEvictedKey = {};
-    private volatile long usedBytes;
+    private long longScanBytes;
+private volatile long usedBytes;
+private volatile long shortScanBytes;
 
     /** The index takes up to a sixteenth of {@code capacityBytes} from the heap. */
     IntervalMap(long capacityBytes) {
@@ -43,7 +48,12 @@ final class IntervalMap implements AutoCloseable {
         return usedBytes;
     }
 
-    /** Iterates in key order, over at least those intervals that exist throughout the iteration. */
+    /** Returns {@link #getUsedBytes} without the records of long scans. */
+long getShortScanBytes() {
+return shortScanBytes;
+}
+
+/** Iterates in key order, over at least those intervals that exist throughout the iteration. */
     Iterable<CachedInterval> listIntervals() {
         return intervalsByStart.values();
     }
@@ -76,7 +86,7 @@ final class IntervalMap implements AutoCloseable {
     }
 
     /** Adds {@code records}, which are all those of {@code keys} in ascending order, unless any of {@code keys} is cached. */
-    void addRecords(KeyRange keys, PackedRecords records, long epoch, int unreadRewriteCount) {
+    void addRecords(KeyRange keys, PackedRecords records, long epoch, int unreadRewriteCount, boolean isFromLongScan) {
         if (findLowestInterval(keys) != null) {
             return;
         }
@@ -92,8 +102,8 @@ final class IntervalMap implements AutoCloseable {
             byte[] end = index < records.getRecordCount() ? records.copyKey(index) : keys.end();
             KeyRange intervalKeys = new KeyRange(start, end);
             int byteCount = records.getOffset(index) - offset;
-            if (tryFreeMemory(byteCount, estimateHeapBytes(intervalKeys))) {
-                CachedInterval interval = addInterval(intervalKeys, epoch, records.getArray(), offset, byteCount);
+            if (tryFreeMemory(byteCount, estimateHeapBytes(intervalKeys), isFromLongScan)) {
+                CachedInterval interval = addInterval(intervalKeys, epoch, records.getArray(), offset, byteCount, isFromLongScan);
                 interval.unreadRewriteCount = unreadRewriteCount;
             }
             start = end;
@@ -106,7 +116,11 @@ final class IntervalMap implements AutoCloseable {
             interval.isRemoved = true;
             VarHandle.storeStoreFence();
             intervalsByStart.remove(interval.keys.start());
-            pool.freeBlocks(interval.blocks);
+            if (interval.isFromLongScan) {
+longScanIntervalsByStart.remove(interval.keys.start());
+longScanBytes -= interval.byteCount;
+}
+pool.freeBlocks(interval.blocks);
             freeHeapBytes += estimateHeapBytes(interval.keys);
             updateUsedBytes();
         }
@@ -118,22 +132,30 @@ final class IntervalMap implements AutoCloseable {
         pool.close();
     }
 
-    private CachedInterval addInterval(KeyRange keys, long epoch, byte[] bytes, int offset, int byteCount) {
+    private CachedInterval addInterval(KeyRange keys, long epoch, byte[] bytes, int offset, int byteCount, boolean isFromLongScan) {
         int[] blocks = pool.storeBytes(bytes, offset, byteCount);
         int checksum = Checksums.computeCrc32c(bytes, offset, byteCount);
-        CachedInterval interval = new CachedInterval(keys, epoch, blocks, byteCount, checksum);
+        CachedInterval interval = new CachedInterval(keys, epoch, blocks, byteCount, checksum, isFromLongScan);
+if (isFromLongScan) {
+longScanIntervalsByStart.put(keys.start(), interval);
+longScanBytes += byteCount;
+}
         intervalsByStart.put(keys.start(), interval);
         freeHeapBytes -= estimateHeapBytes(keys);
         updateUsedBytes();
         return interval;
     }
 
-    private boolean tryFreeMemory(int nativeBytes, long heapBytes) {
+    private boolean tryFreeMemory(int nativeBytes, long heapBytes, boolean isForLongScan) {
         while (pool.getFreeBytes() < nativeBytes || freeHeapBytes < heapBytes) {
             if (intervalsByStart.isEmpty()) {
                 return false;
             }
-            Map.Entry<byte[], CachedInterval> nextEntry = intervalsByStart.ceilingEntry(nextEvictedKey);
+            if (!isForLongScan && !longScanIntervalsByStart.isEmpty()) {
+removeInterval(longScanIntervalsByStart.firstEntry().getValue());
+continue;
+}
+Map.Entry<byte[], CachedInterval> nextEntry = intervalsByStart.ceilingEntry(nextEvictedKey);
             CachedInterval victim = (nextEntry == null ? intervalsByStart.firstEntry() : nextEntry).getValue();
             nextEvictedKey = victim.keys.end();
             removeInterval(victim);
@@ -143,6 +165,7 @@ final class IntervalMap implements AutoCloseable {
 
     private void updateUsedBytes() {
         usedBytes = capacityBytes - Math.min(pool.getFreeBytes(), freeHeapBytes * NATIVE_BYTES_PER_HEAP_BYTE);
+shortScanBytes = usedBytes - longScanBytes;
     }
 
     private static @Nullable CachedInterval filterByOverlap(

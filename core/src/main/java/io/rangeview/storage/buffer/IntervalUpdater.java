@@ -125,7 +125,7 @@ final class IntervalUpdater {
     private void replaceIntervals(List<CachedInterval> oldIntervals, KeyRange keys, int unreadRewriteCount) {
         runLocked(() -> {
             oldIntervals.forEach(intervals::removeInterval);
-            intervals.addRecords(keys, newRecords, epoch, unreadRewriteCount);
+            intervals.addRecords(keys, newRecords, epoch, unreadRewriteCount, oldIntervals.getFirst().isFromLongScan && oldIntervals.getLast().isFromLongScan);
         });
     }
 

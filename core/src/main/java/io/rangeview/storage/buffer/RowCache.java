@@ -122,12 +122,12 @@ final class RowCache implements AutoCloseable {
         getShard(hash).putRecordIfAbsent((int) hash, key, value);
     }
 
-    /** Returns whether the cache has been full, going by one shard. */
-    boolean hasEvictedRows() {
-        return shards.getFirst().hasEvictedRecords();
-    }
+    /** Returns a number that changes when a row is evicted. */
+int getEvictionCount() {
+return shards.stream().mapToInt(RowCacheShard::getEvictionCount).sum();
+}
 
-    long getStripeBytes() {
+long getStripeBytes() {
         return stripeBytes;
     }
 
@@ -135,9 +135,7 @@ final class RowCache implements AutoCloseable {
         return region.getMemory().byteSize();
     }
 
-    long getMissCount() {
-        return missCount.sum();
-    }
+    
 
     CacheUsage getUsage() {
         return new CacheUsage(

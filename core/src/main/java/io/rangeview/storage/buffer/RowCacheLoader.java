@@ -1,5 +1,8 @@
 package io.rangeview.storage.buffer;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
@@ -16,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills a {@link RowCache} after a start with one sequential scan, which costs a fraction of a miss for each row. It ends at the first
- * eviction. Each step is a round of the {@link StoreRouter}, so no flush can outdate a row between its read and its addition. Thread-safe.
+ * Fills a {@link RowCache} with a sequential scan, which costs a fraction of a miss for each row. A scan starts when stored rows miss although the cache
+ * evicts none, as after a start, a replica move or a shortage of memory. It ends at the first eviction. Each step is a round of the {@link StoreRouter}, so no flush can outdate a row between its read and its addition. Thread-safe.
  */
 final class RowCacheLoader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RowCacheLoader.class);
@@ -25,7 +28,10 @@ final class RowCacheLoader implements AutoCloseable {
     /** A node with few writes keeps its memory small. */
     private static final long MIN_MISS_COUNT = 10_000;
 
-    private static final long MAX_STEP_BYTES = 16 << 20;
+    /** A miss costs more than a scan of this many bytes. So repeated scans cost less than the misses that start them. */
+private static final int SCANNED_BYTES_PER_MISS = 4 << 10;
+
+private static final long MAX_STEP_BYTES = 16 << 20;
     private static final long STEP_DELAY_MILLIS = 200;
 
     /** Ends the scan of rows that are too large to cache. */
@@ -33,32 +39,52 @@ final class RowCacheLoader implements AutoCloseable {
 
     private final RowCache cache;
     private final StoreRouter router;
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("row-cache-load").daemon().factory());
-    private boolean isStarted;
-    private byte[] nextKey = {};
-    private long remainingBytes;
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, 
+            task -> Thread.ofPlatform().name("row-cache-load").daemon().unstarted(() -> {
+ThreadPriority.BACKGROUND.applyToCurrentThread();
+task.run();
+}));
+    private final LongAdder missCount = new LongAdder();
 
-    RowCacheLoader(RowCache cache, StoreRouter router) {
-        this.cache = cache;
-        this.router = router;
-        this.remainingBytes = MAX_READ_BYTES_PER_CACHE_BYTE * cache.getMaxBytes();
-    }
+// A running scan owns the fields after this one.
+private volatile boolean isScanning;
+private long requiredMissCount = MIN_MISS_COUNT;
+private int evictionCount;
+private byte[] nextKey = {};
+private long scannedBytes;
 
-    synchronized void startIfNeeded() {
-        if (!isStarted && !executor.isShutdown() && cache.getMissCount() >= MIN_MISS_COUNT) {
-            isStarted = true;
-            executor.execute(ThreadPriority.BACKGROUND::applyToCurrentThread);
-            var _ = executor.scheduleWithFixedDelay(this::runStep, 0, STEP_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
+RowCacheLoader(RowCache cache, StoreRouter router) {
+this.cache = cache;
+this.router = router;
+}
 
-    /** Returns whether a further step is needed. */
-    boolean loadNextRows() {
-        try {
-            router.runRound((routing, _) -> loadRows(routing));
-            return remainingBytes > 0 && !cache.hasEvictedRows();
-        } catch (StorageException exception) {
+/** Counts a point read of the table files that has returned {@code value}. */
+void recordRead(byte @Nullable [] value) {
+if (value != null) {
+missCount.increment();
+}
+}
+
+synchronized void startIfNeeded() {
+if (isScanning || missCount.sum() < requiredMissCount || !cache.isCached(Family.ROWS)) {
+return;
+}
+missCount.reset();
+int previousEvictionCount = evictionCount;
+evictionCount = cache.getEvictionCount();
+if (evictionCount == previousEvictionCount) {
+scannedBytes = 0;
+isScanning = true;
+scheduleStep();
+}
+}
+
+/** Returns whether a further step is needed. */
+boolean loadNextRows() {
+try {
+router.runRound((routing, _) -> loadRows(routing));
+return nextKey.length > 0 && scannedBytes < MAX_READ_BYTES_PER_CACHE_BYTE * cache.getMaxBytes() && cache.getEvictionCount() == evictionCount;
+} catch (StorageException exception) {
             LOGGER.warn("Cannot load the row cache: {}", exception.toString());
             return false;
         }
@@ -66,33 +92,48 @@ final class RowCacheLoader implements AutoCloseable {
 
     /** Waits for the current step. */
     @Override
-    public synchronized void close() {
-        executor.close();
-    }
+    public void close() {
+synchronized (this) {
+executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+executor.shutdown();
+}
+executor.close();
+}
 
-    private void runStep() {
-        if (!loadNextRows()) {
-            executor.shutdown();
-        }
-    }
+private synchronized void scheduleStep() {
+if (!executor.isShutdown()) {
+var _ = executor.schedule(this::runStep, STEP_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+}
+}
 
-    private void loadRows(Routing routing) {
+private void runStep() {
+
+if (loadNextRows()) {
+scheduleStep();
+} else {
+missCount.reset();
+requiredMissCount = MIN_MISS_COUNT + scannedBytes / SCANNED_BYTES_PER_MISS;
+isScanning = false;
+}
+}
+
+private void loadRows(Routing routing) {
         // A larger step would outrun the growth of the cache.
         long stepBytes = Math.min(cache.getStripeBytes() * 3 / 4, MAX_STEP_BYTES);
-        long finalRemainingBytes = remainingBytes - stepBytes;
+        long endBytes = scannedBytes + stepBytes;
         try (StoreSnapshot snapshot = new RoutedSnapshot(routing, routing.listAllStores());
                 StoreIterator rows =
                         snapshot.openIterator(Family.ROWS, nextKey, RangeBounds.getEndOfKeys(), false, true)) {
             while (rows.next()) {
                 nextKey = rows.getKey();
-                if (remainingBytes <= finalRemainingBytes) {
+                if (scannedBytes >= endBytes) {
                     return;
                 }
                 byte[] value = rows.getValue();
                 cache.addRowIfAbsent(nextKey, value);
-                remainingBytes -= nextKey.length + value.length;
+                scannedBytes += nextKey.length + value.length;
             }
-            remainingBytes = 0;
+            nextKey = new byte[0];
         }
     }
 }

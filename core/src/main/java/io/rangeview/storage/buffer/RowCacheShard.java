@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * COLD   -> REMOVED    only if the shard is full of live records
  * </pre>
  *
+ * <p>A shard without a free chunk also compresses a value as it is written, unless its row is hot. Otherwise new rows would evict
+ * others while all could fit.
+ *
  * <p>A record's address is 1 plus its offset in the concatenated chunks, so zeroed memory is an empty table.
  */
 final class RowCacheShard {
@@ -28,7 +31,8 @@ final class RowCacheShard {
     private static final int BUCKET_COUNT = CHUNK_BYTES / Integer.BYTES;
     private static final int MAX_RECORD_BYTES = CHUNK_BYTES / 8;
     private static final int MAX_USE_COUNT = 4;
-    private static final int MIN_LIVE_BYTES_PER_HOT_BYTE = 4;
+    private static final int MIN_HOT_USE_COUNT = 2;
+private static final int MIN_LIVE_BYTES_PER_HOT_BYTE = 5;
     private static final int COLD = -1;
     private static final int REMOVED = -2;
     private static final int NO_ADDRESS = 0;
@@ -55,7 +59,7 @@ final class RowCacheShard {
     private int openChunkIndex;
     private int compactedChunkIndex = -1;
 
-    /** The size of the records with a positive use count. */
+    /** The size of the records with at least {@link #MIN_HOT_USE_COUNT}. */
     private int hotBytes;
 
     private long evictionsSinceHit;
@@ -64,7 +68,7 @@ final class RowCacheShard {
     // The getters read these without the lock, and may return outdated values.
     private int chunkCount;
     private int liveBytes;
-    private boolean hasEvictedRecords;
+    private int evictionCount;
 
     /** {@code memory} starts with a zeroed chunk for the buckets. The chunks of records follow at multiples of {@code chunkStrideBytes}. */
     RowCacheShard(MemorySegment memory, long chunkStrideBytes, RowCompressor compressor) {
@@ -105,24 +109,27 @@ final class RowCacheShard {
 
     /** Only one thread at a time may call this on the shards that share a {@link RowCompressor}. */
     void putRecord(int hash, byte[] key, byte[] value) {
-        int requiredBytes = CachedRow.HEADER_BYTES + key.length + value.length;
-        if (requiredBytes > MAX_RECORD_BYTES) {
-            removeRecord(hash);
-            return;
-        }
-        runLocked(() -> {
-            CachedRow row = findRow(hash);
-            int useCount = row == null ? 0 : computeNextUseCount(row.getUseCount());
-            if (row == null || row.getSize() < requiredBytes || !row.hasKey(key)) {
-                removeRow(row);
-                row = appendRow(hash, key, requiredBytes + SPARE_BYTES);
-            }
-            setUseCount(row, useCount);
-            row.writeValue(value);
-        });
-    }
+        if (CachedRow.HEADER_BYTES + key.length + value.length > MAX_RECORD_BYTES) {
+removeRecord(hash);
+return;
+}
+runLocked(() -> {
+CachedRow row = findRow(hash);
+int oldUseCount = row == null ? COLD : row.getUseCount();
+// With uniform keys, most rows would become hot in time.
+boolean isHot = oldUseCount >= MIN_HOT_USE_COUNT || (oldUseCount + 1 == MIN_HOT_USE_COUNT && hotBytes < liveBytes / MIN_LIVE_BYTES_PER_HOT_BYTE);
+byte[] compressedValue = isHot || !shouldCompressWrites() ? null : compressor.compressValue(value);
+int requiredBytes = CachedRow.HEADER_BYTES + key.length + (compressedValue == null ? value : compressedValue).length;
+if (row == null || row.getSize() < requiredBytes || (compressedValue != null && !row.isCompressed()) || !row.hasKey(key)) {
+removeRow(row);
+row = appendRow(hash, key, requiredBytes + (compressedValue == null ? SPARE_BYTES : 0));
+}
+setUseCount(row, isHot ? MAX_USE_COUNT : Math.min(oldUseCount + 1, MIN_HOT_USE_COUNT - 1));
+row.writeValue(value, compressedValue, compressor.getDictionaryId());
+});
+}
 
-    void putRecordIfAbsent(int hash, byte[] key, byte[] value) {
+void putRecordIfAbsent(int hash, byte[] key, byte[] value) {
         runLocked(() -> {
             if (findRow(hash) == null) {
                 putRecord(hash, key, value);
@@ -164,8 +171,8 @@ final class RowCacheShard {
         return chunkCount;
     }
 
-    boolean hasEvictedRecords() {
-        return hasEvictedRecords;
+    /** The count wraps around. */
+int getEvictionCount() { return evictionCount;
     }
 
     int getLiveBytes() {
@@ -279,16 +286,13 @@ final class RowCacheShard {
         }
     }
 
-    /** The maximum keeps a few hot rows from being compressed again and again. With uniform keys, it would leave most rows uncompressed. */
-    private int computeNextUseCount(int useCount) {
-        return useCount != COLD && hotBytes < liveBytes / MIN_LIVE_BYTES_PER_HOT_BYTE
-                ? MAX_USE_COUNT
-                : Math.min(useCount + 1, MAX_USE_COUNT);
-    }
+    private boolean shouldCompressWrites() {
+return compactedChunkIndex >= 0 && chunkCount == chunkLimit && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT;
+}
 
-    private void setUseCount(CachedRow row, int useCount) {
-        hotBytes += (useCount > 0 ? row.getSize() : 0) - (row.getUseCount() > 0 ? row.getSize() : 0);
-        row.setUseCount(useCount);
+private void setUseCount(CachedRow row, int useCount) {
+hotBytes += (useCount >= MIN_HOT_USE_COUNT ? row.getSize() : 0) - (row.getUseCount() >= MIN_HOT_USE_COUNT ? row.getSize() : 0);
+row.setUseCount(useCount);
     }
 
     private void lowerUseCount(CachedRow row, boolean isFull) {
@@ -303,7 +307,7 @@ final class RowCacheShard {
         } else if (isFull || !row.isDecodable(compressor)) {
             removeRow(row);
             evictionsSinceHit++;
-            hasEvictedRecords = true;
+            evictionCount++;
         }
     }
 }

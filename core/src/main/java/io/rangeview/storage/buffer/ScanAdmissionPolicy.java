@@ -15,7 +15,8 @@ final class ScanAdmissionPolicy {
     /** A short scan saves the most seeks for each cached byte. A longer one is admitted with a proportionally lower probability. */
     private static final int SHORT_SCAN_BYTES = 32 << 10;
 
-    private static final double NEW_RUN_PROBABILITY = 1.0 / 40;
+    private static final int MIN_LONG_SCAN_BYTES = 3 * SHORT_SCAN_BYTES;
+private static final double NEW_RUN_PROBABILITY = 1.0 / 40;
 
     /** A scan extends a run if that has at least one in this many of its records. The next page of a long scan does not. */
     private static final int MAX_RECORDS_PER_CACHED_RECORD = 8;
@@ -38,7 +39,11 @@ final class ScanAdmissionPolicy {
      * @param byteCount the approximate size of all its records
      */
     record Miss(byte[] firstBound, long recordCount, long cachedRecordCount, long byteCount) {
-        boolean extendsRun() {
+        boolean isLong() {
+return byteCount >= MIN_LONG_SCAN_BYTES;
+}
+
+boolean extendsRun() {
             return cachedRecordCount > 0 && recordCount / cachedRecordCount <= MAX_RECORDS_PER_CACHED_RECORD;
         }
     }
