@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 
 /** Zeroed native memory whose pages become resident at their first use, whereas an {@link Arena} touches all that it allocates. */
@@ -44,6 +45,13 @@ public final class NativeRegion implements AutoCloseable {
                     start,
                     end - start,
                     MADV_DONTNEED);
+        }
+    }
+
+    /** Returns the pages that glibc's allocator has free to the operating system. Other threads' allocations wait meanwhile. */
+    public static void trimAllocator() {
+        if (Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()) {
+            callFunction("malloc_trim", FunctionDescriptor.of(JAVA_INT, JAVA_LONG), 0L);
         }
     }
 

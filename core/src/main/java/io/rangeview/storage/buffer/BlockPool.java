@@ -2,8 +2,8 @@ package io.rangeview.storage.buffer;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.rangeview.runtime.NativeRegion;
 import io.rangeview.storage.StorageException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.agrona.collections.IntArrayList;
 
@@ -13,78 +13,75 @@ import org.agrona.collections.IntArrayList;
  */
 final class BlockPool implements AutoCloseable {
     private static final int BLOCK_BYTES = 1 << 10;
-    private static final int BLOCKS_PER_CHUNK = 1 << 10;
 
-    private final Arena arena = Arena.ofShared();
+    private final NativeRegion region;
     private final int maxBlockCount;
-    private final MemorySegment[] chunks;
     private final IntArrayList freeBlocks = new IntArrayList();
     private int createdBlockCount;
 
     BlockPool(long capacityBytes) {
         maxBlockCount = Math.toIntExact(capacityBytes / BLOCK_BYTES);
-        chunks = new MemorySegment[Math.ceilDiv(maxBlockCount, BLOCKS_PER_CHUNK)];
+        region = new NativeRegion(capacityBytes);
+    }
+
+    static int countBlocks(int byteCount) {
+        return Math.ceilDiv(byteCount, BLOCK_BYTES);
+    }
+
+    int getFreeBlockCount() {
+        return maxBlockCount - createdBlockCount + freeBlocks.size();
     }
 
     long getFreeBytes() {
-        return (long) (maxBlockCount - createdBlockCount + freeBlocks.size()) * BLOCK_BYTES;
+        return (long) getFreeBlockCount() * BLOCK_BYTES;
     }
 
-    /** Copies {@code byteCount} bytes, at most {@link #getFreeBytes}, and returns their blocks. */
-    int[] storeBytes(byte[] source, int offset, int byteCount) {
-        int[] blocks = new int[Math.ceilDiv(byteCount, BLOCK_BYTES)];
-        for (int index = 0; index < blocks.length; index++) {
+    /** Copies {@code byteCount} bytes, at most {@link #getFreeBytes}, and lists their blocks in {@code blocks}. */
+    void storeBytes(byte[] source, int offset, int byteCount, int[] blocks) {
+        for (int index = 0; index < countBlocks(byteCount); index++) {
             int block = allocateBlock();
             int copiedBytes = index * BLOCK_BYTES;
             int length = Math.min(BLOCK_BYTES, byteCount - copiedBytes);
-            MemorySegment.copy(source, offset + copiedBytes, getChunk(block), JAVA_BYTE, getOffset(block), length);
+            MemorySegment.copy(source, offset + copiedBytes, region.getMemory(), JAVA_BYTE, getOffset(block), length);
             blocks[index] = block;
         }
-        return blocks;
     }
 
     /** Copies the first {@code byteCount} bytes of {@code blocks}, which are arbitrary if those have been freed. */
     void loadBytes(int[] blocks, int byteCount, byte[] target, int offset) {
         try {
-            for (int index = 0; index < blocks.length; index++) {
+            for (int index = 0; index < countBlocks(byteCount); index++) {
                 int block = blocks[index];
                 int copiedBytes = index * BLOCK_BYTES;
                 int length = Math.min(BLOCK_BYTES, byteCount - copiedBytes);
-                MemorySegment.copy(getChunk(block), JAVA_BYTE, getOffset(block), target, offset + copiedBytes, length);
+                MemorySegment.copy(
+                        region.getMemory(), JAVA_BYTE, getOffset(block), target, offset + copiedBytes, length);
             }
         } catch (IllegalStateException exception) {
             throw new StorageException("the store is closed", exception);
         }
     }
 
-    void freeBlocks(int[] blocks) {
+    void freeBlocks(int[] blocks, int byteCount) {
         // The next allocation then gets them in the same order, which keeps adjacent blocks adjacent.
-        for (int index = blocks.length - 1; index >= 0; index--) {
+        for (int index = countBlocks(byteCount) - 1; index >= 0; index--) {
             freeBlocks.pushInt(blocks[index]);
         }
     }
 
     @Override
     public void close() {
-        arena.close();
+        region.close();
     }
 
     private int allocateBlock() {
         if (!freeBlocks.isEmpty()) {
             return freeBlocks.popInt();
         }
-        if (createdBlockCount % BLOCKS_PER_CHUNK == 0) {
-            long blockCount = Math.min(BLOCKS_PER_CHUNK, maxBlockCount - createdBlockCount);
-            chunks[createdBlockCount / BLOCKS_PER_CHUNK] = arena.allocate(blockCount * BLOCK_BYTES);
-        }
         return createdBlockCount++;
     }
 
-    private MemorySegment getChunk(int block) {
-        return chunks[block / BLOCKS_PER_CHUNK];
-    }
-
     private static long getOffset(int block) {
-        return (long) (block % BLOCKS_PER_CHUNK) * BLOCK_BYTES;
+        return (long) block * BLOCK_BYTES;
     }
 }

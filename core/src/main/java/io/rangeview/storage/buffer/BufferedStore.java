@@ -495,18 +495,18 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     private byte @Nullable [] readDatabaseRow(byte[] key) {
-byte[] value = router.get(Family.ROWS, key);
-rowCacheLoader.recordRead(value);
-return value;
-}
+        byte[] value = router.get(Family.ROWS, key);
+        rowCacheLoader.recordRead(value);
+        return value;
+    }
 
-private List<byte @Nullable []> readDatabaseRows(List<byte[]> keys) {
-List<byte @Nullable []> values = router.tryGetRows(keys);
-values.forEach(rowCacheLoader::recordRead);
-return values;
-}
+    private List<byte @Nullable []> readDatabaseRows(List<byte[]> keys) {
+        List<byte @Nullable []> values = router.tryGetRows(keys);
+        values.forEach(rowCacheLoader::recordRead);
+        return values;
+    }
 
-private boolean isOnlyInDatabase(byte[] rowKey) {
+    private boolean isOnlyInDatabase(byte[] rowKey) {
         Layers currentLayers = layers;
         WriteBuffer uncopiedBuffer = currentLayers.findUncopiedBuffer();
         return !currentLayers.active().mayContainRow(rowKey)

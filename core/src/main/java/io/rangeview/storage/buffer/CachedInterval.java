@@ -2,19 +2,22 @@ package io.rangeview.storage.buffer;
 
 import io.rangeview.schema.KeyRange;
 
-/** All records of a key range, as an entry of an {@link IntervalMap}. The records never change. */
+/** All records of a key range, as an entry of an {@link IntervalMap}. A flush rewrites them in place, because the garbage collector would
+ * copy new entries in every pause. Readers take no lock, and check {@link #epoch} and {@link #isRemoved} afterwards. */
 final class CachedInterval {
+    static final long REWRITING_EPOCH = Long.MAX_VALUE;
+
     final KeyRange keys;
 
     /** The first epoch of the {@link IntervalCache} whose snapshots may read the records. */
-    final long epoch;
+    volatile long epoch;
 
     final int[] blocks;
-    final int byteCount;
-    final int checksum;
+    int byteCount;
+    int checksum;
 
-/** Whether a {@linkplain ScanAdmissionPolicy.Miss#isLong long scan} has added the records. */
-final boolean isFromLongScan;
+    /** Whether a {@linkplain ScanAdmissionPolicy.Miss#isLong long scan} has added the records. */
+    final boolean isFromLongScan;
 
     /** Set before {@code blocks} are freed. */
     volatile boolean isRemoved;
@@ -22,12 +25,9 @@ final boolean isFromLongScan;
     /** The number of flushes that have rewritten these keys since they were last read. */
     volatile int unreadRewriteCount;
 
-    CachedInterval(KeyRange keys, long epoch, int[] blocks, int byteCount, int checksum, boolean isFromLongScan) {
-this.isFromLongScan = isFromLongScan;
+    CachedInterval(KeyRange keys, int maxBlockCount, boolean isFromLongScan) {
         this.keys = keys;
-        this.epoch = epoch;
-        this.blocks = blocks;
-        this.byteCount = byteCount;
-        this.checksum = checksum;
+        this.blocks = new int[maxBlockCount];
+        this.isFromLongScan = isFromLongScan;
     }
 }

@@ -93,23 +93,24 @@ record CachedRow(MemorySegment memory, long offset) {
     }
 
     boolean isCompressed() {
-return readShort(DICTIONARY_OFFSET) != NO_DICTIONARY;
-}
+        return readShort(DICTIONARY_OFFSET) != NO_DICTIONARY;
+    }
 
-/** Stores {@code compressedValue}, or {@code value} if that is null. It must fit. */
-void writeValue(byte[] value, byte @Nullable [] compressedValue, int dictionaryId) {
+    /** Stores {@code compressedValue}, or {@code value} if that is null. It must fit. */
+    void writeValue(byte[] value, byte @Nullable [] compressedValue, int dictionaryId) {
         memory.set(JAVA_INT_UNALIGNED, offset + CHECKSUM_OFFSET, Checksums.computeCrc32c(value));
         writeShort(VALUE_LENGTH_OFFSET, value.length);
         if (compressedValue == null) {
-writeStoredValue(value, NO_DICTIONARY);
-} else {
-writeStoredValue(compressedValue, dictionaryId);
-}
+            writeStoredValue(value, NO_DICTIONARY);
+        } else {
+            writeStoredValue(compressedValue, dictionaryId);
+        }
     }
 
     /** Shrinks this record, if its value compresses and is not compressed yet. */
     void compressValue(RowCompressor compressor) {
-        byte[] compressedValue = isCompressed() ? null : compressor.compressValue(copyValue().bytes());
+        byte[] compressedValue =
+                isCompressed() ? null : compressor.compressValue(copyValue().bytes());
         if (compressedValue != null) {
             writeStoredValue(compressedValue, compressor.getDictionaryId());
             writeShort(SIZE_OFFSET, HEADER_BYTES + readShort(KEY_LENGTH_OFFSET) + compressedValue.length);

@@ -91,10 +91,10 @@ final class CachingIterator implements StoreIterator {
         if (gaps.isEmpty()) {
             cache.recordHit();
         } else {
-ScanAdmissionPolicy.Miss miss = describeMiss();
-if (cache.recordMiss(miss)) {
-gaps.forEach(gap -> gap.offerRecords(miss.isLong()));
-}
+            ScanAdmissionPolicy.Miss miss = describeMiss();
+            if (cache.recordMiss(miss)) {
+                gaps.forEach(gap -> gap.offerRecords(miss.isLong()));
+            }
         }
         cache.returnBuffer(cachedRecords);
         gaps.forEach(GapIterator::discardRecords);
@@ -132,7 +132,7 @@ gaps.forEach(gap -> gap.offerRecords(miss.isLong()));
 
     private void openInterval(CachedInterval interval) {
         cachedRecords.removeAllRecords();
-        if (!intervals.tryLoadRecords(interval, cachedRecords)) {
+        if (!intervals.tryLoadRecords(interval, snapshot.epoch(), cachedRecords)) {
             openGap(remainingKeys);
             return;
         }

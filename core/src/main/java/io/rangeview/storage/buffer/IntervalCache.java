@@ -92,7 +92,8 @@ final class IntervalCache implements AutoCloseable {
     /** Counts a scan that has read RocksDB, and returns whether it should add what it has read there. */
     boolean recordMiss(ScanAdmissionPolicy.Miss miss) {
         missCount.incrementAndGet();
-        return admissionPolicy.shouldAdmit(miss, miss.isLong() ? intervals.getUsedBytes() : intervals.getShortScanBytes());
+        return admissionPolicy.shouldAdmit(
+                miss, miss.isLong() ? intervals.getUsedBytes() : intervals.getShortScanBytes());
     }
 
     /** Returns an empty list. Reusing it costs less than growing a new one. */

@@ -1,12 +1,12 @@
 package io.rangeview.storage.buffer;
 
-import java.util.TreeMap;
 import io.rangeview.codec.Checksums;
 import io.rangeview.schema.KeyRange;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +27,15 @@ final class IntervalMap implements AutoCloseable {
 
     private final NavigableMap<byte[], CachedInterval> intervalsByStart =
             new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-    private final NavigableMap<byte[], CachedInterval> longScanIntervalsByStart = new TreeMap<>(Arrays::compareUnsigned);
-private final BlockPool pool;
+    private final NavigableMap<byte[], CachedInterval> longScanIntervalsByStart =
+            new TreeMap<>(Arrays::compareUnsigned);
+    private final BlockPool pool;
     private final long capacityBytes;
     private long freeHeapBytes;
     private byte[] nextEvictedKey = {};
     private long longScanBytes;
-private volatile long usedBytes;
-private volatile long shortScanBytes;
+    private volatile long usedBytes;
+    private volatile long shortScanBytes;
 
     /** The index takes up to a sixteenth of {@code capacityBytes} from the heap. */
     IntervalMap(long capacityBytes) {
@@ -49,11 +50,11 @@ private volatile long shortScanBytes;
     }
 
     /** Returns {@link #getUsedBytes} without the records of long scans. */
-long getShortScanBytes() {
-return shortScanBytes;
-}
+    long getShortScanBytes() {
+        return shortScanBytes;
+    }
 
-/** Iterates in key order, over at least those intervals that exist throughout the iteration. */
+    /** Iterates in key order, over at least those intervals that exist throughout the iteration. */
     Iterable<CachedInterval> listIntervals() {
         return intervalsByStart.values();
     }
@@ -71,17 +72,38 @@ return shortScanBytes;
         return filterByOverlap(intervalsByStart.lowerEntry(keys.end()), keys);
     }
 
-    /** Appends the records of {@code interval} to {@code output}, unless it has been removed or its memory is damaged. */
-    boolean tryLoadRecords(CachedInterval interval, PackedRecords output) {
-        output.reserveBytes(interval.byteCount);
-        pool.loadBytes(interval.blocks, interval.byteCount, output.getArray(), output.getByteCount());
-        VarHandle.loadLoadFence();
-        if (interval.isRemoved
-                || Checksums.computeCrc32c(output.getArray(), output.getByteCount(), interval.byteCount)
-                        != interval.checksum) {
+    /** Appends the records of {@code interval} to {@code output}, unless it is removed, newer than {@code maxEpoch} or damaged. */
+    boolean tryLoadRecords(CachedInterval interval, long maxEpoch, PackedRecords output) {
+        long epoch = interval.epoch;
+        if (epoch > maxEpoch) {
             return false;
         }
-        output.indexAppendedBytes(interval.byteCount);
+        int byteCount = interval.byteCount;
+        int checksum = interval.checksum;
+        output.reserveBytes(byteCount);
+        pool.loadBytes(interval.blocks, byteCount, output.getArray(), output.getByteCount());
+        VarHandle.loadLoadFence();
+        if (interval.isRemoved
+                || interval.epoch != epoch
+                || Checksums.computeCrc32c(output.getArray(), output.getByteCount(), byteCount) != checksum) {
+            return false;
+        }
+        output.indexAppendedBytes(byteCount);
+        return true;
+    }
+
+    /** Replaces the records of {@code interval}, unless that needs a split or an eviction. */
+    boolean tryRewriteRecords(CachedInterval interval, PackedRecords records, long epoch) {
+        int byteCount = records.getByteCount();
+        if (interval.isRemoved
+                || byteCount > MAX_INTERVAL_BYTES
+                || BlockPool.countBlocks(byteCount) - BlockPool.countBlocks(interval.byteCount)
+                        > pool.getFreeBlockCount()) {
+            return false;
+        }
+        interval.epoch = CachedInterval.REWRITING_EPOCH;
+        freeRecords(interval);
+        storeRecords(interval, epoch, records.getArray(), 0, byteCount);
         return true;
     }
 
@@ -103,7 +125,14 @@ return shortScanBytes;
             KeyRange intervalKeys = new KeyRange(start, end);
             int byteCount = records.getOffset(index) - offset;
             if (tryFreeMemory(byteCount, estimateHeapBytes(intervalKeys), isFromLongScan)) {
-                CachedInterval interval = addInterval(intervalKeys, epoch, records.getArray(), offset, byteCount, isFromLongScan);
+                var interval = new CachedInterval(
+                        intervalKeys, BlockPool.countBlocks(Math.max(byteCount, MAX_INTERVAL_BYTES)), isFromLongScan);
+                freeHeapBytes -= estimateHeapBytes(intervalKeys);
+                storeRecords(interval, epoch, records.getArray(), offset, byteCount);
+                intervalsByStart.put(start, interval);
+                if (isFromLongScan) {
+                    longScanIntervalsByStart.put(start, interval);
+                }
                 interval.unreadRewriteCount = unreadRewriteCount;
             }
             start = end;
@@ -114,15 +143,13 @@ return shortScanBytes;
     void removeInterval(CachedInterval interval) {
         if (!interval.isRemoved) {
             interval.isRemoved = true;
-            VarHandle.storeStoreFence();
+
             intervalsByStart.remove(interval.keys.start());
             if (interval.isFromLongScan) {
-longScanIntervalsByStart.remove(interval.keys.start());
-longScanBytes -= interval.byteCount;
-}
-pool.freeBlocks(interval.blocks);
+                longScanIntervalsByStart.remove(interval.keys.start());
+            }
             freeHeapBytes += estimateHeapBytes(interval.keys);
-            updateUsedBytes();
+            freeRecords(interval);
         }
     }
 
@@ -132,18 +159,21 @@ pool.freeBlocks(interval.blocks);
         pool.close();
     }
 
-    private CachedInterval addInterval(KeyRange keys, long epoch, byte[] bytes, int offset, int byteCount, boolean isFromLongScan) {
-        int[] blocks = pool.storeBytes(bytes, offset, byteCount);
-        int checksum = Checksums.computeCrc32c(bytes, offset, byteCount);
-        CachedInterval interval = new CachedInterval(keys, epoch, blocks, byteCount, checksum, isFromLongScan);
-if (isFromLongScan) {
-longScanIntervalsByStart.put(keys.start(), interval);
-longScanBytes += byteCount;
-}
-        intervalsByStart.put(keys.start(), interval);
-        freeHeapBytes -= estimateHeapBytes(keys);
+    private void storeRecords(CachedInterval interval, long epoch, byte[] bytes, int offset, int byteCount) {
+        pool.storeBytes(bytes, offset, byteCount, interval.blocks);
+        interval.byteCount = byteCount;
+        interval.checksum = Checksums.computeCrc32c(bytes, offset, byteCount);
+        interval.epoch = epoch;
+        longScanBytes += interval.isFromLongScan ? byteCount : 0;
         updateUsedBytes();
-        return interval;
+    }
+
+    /** The caller has made {@code interval} unreadable. */
+    private void freeRecords(CachedInterval interval) {
+        VarHandle.storeStoreFence();
+        pool.freeBlocks(interval.blocks, interval.byteCount);
+        longScanBytes -= interval.isFromLongScan ? interval.byteCount : 0;
+        updateUsedBytes();
     }
 
     private boolean tryFreeMemory(int nativeBytes, long heapBytes, boolean isForLongScan) {
@@ -152,10 +182,10 @@ longScanBytes += byteCount;
                 return false;
             }
             if (!isForLongScan && !longScanIntervalsByStart.isEmpty()) {
-removeInterval(longScanIntervalsByStart.firstEntry().getValue());
-continue;
-}
-Map.Entry<byte[], CachedInterval> nextEntry = intervalsByStart.ceilingEntry(nextEvictedKey);
+                removeInterval(longScanIntervalsByStart.firstEntry().getValue());
+                continue;
+            }
+            Map.Entry<byte[], CachedInterval> nextEntry = intervalsByStart.ceilingEntry(nextEvictedKey);
             CachedInterval victim = (nextEntry == null ? intervalsByStart.firstEntry() : nextEntry).getValue();
             nextEvictedKey = victim.keys.end();
             removeInterval(victim);
@@ -165,7 +195,7 @@ Map.Entry<byte[], CachedInterval> nextEntry = intervalsByStart.ceilingEntry(next
 
     private void updateUsedBytes() {
         usedBytes = capacityBytes - Math.min(pool.getFreeBytes(), freeHeapBytes * NATIVE_BYTES_PER_HEAP_BYTE);
-shortScanBytes = usedBytes - longScanBytes;
+        shortScanBytes = usedBytes - longScanBytes;
     }
 
     private static @Nullable CachedInterval filterByOverlap(

@@ -65,7 +65,7 @@ final class IntervalUpdater {
         int rewriteCount = interval.unreadRewriteCount + 1;
         oldRecords.removeAllRecords();
         if (rewriteCount <= MAX_UNREAD_REWRITE_COUNT
-                && intervals.tryLoadRecords(interval, oldRecords)
+                && intervals.tryLoadRecords(interval, epoch, oldRecords)
                 && tryMergeVersions(page)) {
             replaceIntervals(List.of(interval), interval.keys, rewriteCount);
         } else {
@@ -116,7 +116,7 @@ final class IntervalUpdater {
             return;
         }
         newRecords.removeAllRecords();
-        if (intervals.tryLoadRecords(first, newRecords) && intervals.tryLoadRecords(second, newRecords)) {
+        if (intervals.tryLoadRecords(first, epoch, newRecords) && intervals.tryLoadRecords(second, epoch, newRecords)) {
             int rewriteCount = Math.min(first.unreadRewriteCount, second.unreadRewriteCount);
             replaceIntervals(List.of(first, second), first.keys.withEnd(second.keys.end()), rewriteCount);
         }
@@ -124,8 +124,17 @@ final class IntervalUpdater {
 
     private void replaceIntervals(List<CachedInterval> oldIntervals, KeyRange keys, int unreadRewriteCount) {
         runLocked(() -> {
+            if (oldIntervals.size() == 1 && intervals.tryRewriteRecords(oldIntervals.getFirst(), newRecords, epoch)) {
+                oldIntervals.getFirst().unreadRewriteCount = unreadRewriteCount;
+                return;
+            }
             oldIntervals.forEach(intervals::removeInterval);
-            intervals.addRecords(keys, newRecords, epoch, unreadRewriteCount, oldIntervals.getFirst().isFromLongScan && oldIntervals.getLast().isFromLongScan);
+            intervals.addRecords(
+                    keys,
+                    newRecords,
+                    epoch,
+                    unreadRewriteCount,
+                    oldIntervals.getFirst().isFromLongScan && oldIntervals.getLast().isFromLongScan);
         });
     }
 

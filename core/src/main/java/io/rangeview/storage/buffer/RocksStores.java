@@ -42,6 +42,7 @@ public final class RocksStores implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksStores.class);
     private static final long MIN_MEMORY_BYTES = 16 << 20;
+    private static final int MAX_ROW_CACHE_GROWTH_FACTOR = 5;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
 
     /** The interval cache's index takes up to a sixteenth of this from the heap. */
@@ -151,7 +152,9 @@ public final class RocksStores implements AutoCloseable {
                     dataDirectory,
                     RocksOptions.Role.BASE,
                     shared,
-                    new RowCache(rowCacheBytes + extraRowCacheBytes, memoryBytes + extraRowCacheBytes),
+                    new RowCache(
+                            rowCacheBytes + extraRowCacheBytes,
+                            MAX_ROW_CACHE_GROWTH_FACTOR * rowCacheBytes + extraRowCacheBytes),
                     new IntervalCache(0),
                     bufferBytes,
                     blobOptions -> createRangeOptions(shared, bufferBytes, minRangeBytes, blobOptions));
@@ -194,7 +197,7 @@ public final class RocksStores implements AutoCloseable {
     }
 
     /**
-     * Lets the row cache exceed its share, up to fourfold, while the resident memory of the process is below {@code byteCount}. So it uses what the
+     * Lets the row cache exceed its share, up to fivefold, while the resident memory of the process is below {@code byteCount}. So it uses what the
      * other budgets leave free, and returns that when they need it. With 0, the default, it keeps to its share.
      */
     public void setMaxResidentBytes(long byteCount) {

@@ -31,6 +31,12 @@ final class RowCache implements AutoCloseable {
     /** Shrinking loses rows, so a short dip in the other uses of memory must not cause growth. */
     private static final int ADJUSTMENTS_BETWEEN_SHRINK_AND_GROWTH = 150;
 
+    /** After a burst, the allocator keeps memory that it no longer needs. */
+    private static final int ADJUSTMENTS_BETWEEN_TRIMS = 100;
+
+    /** Flushes take a part of the trimmed memory back. */
+    private static final int ADJUSTMENTS_BETWEEN_TRIM_AND_GROWTH = 50;
+
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private final NativeRegion region;
@@ -43,6 +49,7 @@ final class RowCache implements AutoCloseable {
     private final int maxChunkLimit;
     private int chunkLimit;
     private int adjustmentsUntilGrowth;
+    private int adjustmentsUntilTrim;
     private int nextSweptShardIndex;
 
     /** A {@code capacityBytes} of 0 caches nothing. */
@@ -113,6 +120,10 @@ final class RowCache implements AutoCloseable {
             adjustmentsUntilGrowth--;
         } else if (spareBytes >= 2 * stripeBytes && needsMoreMemory()) { // The last stripe may not be resident yet.
             setChunkLimit(chunkLimit + 1);
+        } else if (needsMoreMemory() && --adjustmentsUntilTrim < 0) {
+            NativeRegion.trimAllocator();
+            adjustmentsUntilTrim = ADJUSTMENTS_BETWEEN_TRIMS;
+            adjustmentsUntilGrowth = ADJUSTMENTS_BETWEEN_TRIM_AND_GROWTH;
         }
     }
 
@@ -123,19 +134,17 @@ final class RowCache implements AutoCloseable {
     }
 
     /** Returns a number that changes when a row is evicted. */
-int getEvictionCount() {
-return shards.stream().mapToInt(RowCacheShard::getEvictionCount).sum();
-}
+    int getEvictionCount() {
+        return shards.stream().mapToInt(RowCacheShard::getEvictionCount).sum();
+    }
 
-long getStripeBytes() {
+    long getStripeBytes() {
         return stripeBytes;
     }
 
     long getMaxBytes() {
         return region.getMemory().byteSize();
     }
-
-    
 
     CacheUsage getUsage() {
         return new CacheUsage(

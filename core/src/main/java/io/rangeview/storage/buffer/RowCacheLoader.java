@@ -1,8 +1,5 @@
 package io.rangeview.storage.buffer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
@@ -12,9 +9,10 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.range.RoutedSnapshot;
 import io.rangeview.storage.range.Routing;
 import io.rangeview.storage.range.StoreRouter;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +27,9 @@ final class RowCacheLoader implements AutoCloseable {
     private static final long MIN_MISS_COUNT = 10_000;
 
     /** A miss costs more than a scan of this many bytes. So repeated scans cost less than the misses that start them. */
-private static final int SCANNED_BYTES_PER_MISS = 4 << 10;
+    private static final int SCANNED_BYTES_PER_MISS = 4 << 10;
 
-private static final long MAX_STEP_BYTES = 16 << 20;
+    private static final long MAX_STEP_BYTES = 16 << 20;
     private static final long STEP_DELAY_MILLIS = 200;
 
     /** Ends the scan of rows that are too large to cache. */
@@ -39,52 +37,55 @@ private static final long MAX_STEP_BYTES = 16 << 20;
 
     private final RowCache cache;
     private final StoreRouter router;
-    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, 
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1,
             task -> Thread.ofPlatform().name("row-cache-load").daemon().unstarted(() -> {
-ThreadPriority.BACKGROUND.applyToCurrentThread();
-task.run();
-}));
+                ThreadPriority.BACKGROUND.applyToCurrentThread();
+                task.run();
+            }));
     private final LongAdder missCount = new LongAdder();
 
-// A running scan owns the fields after this one.
-private volatile boolean isScanning;
-private long requiredMissCount = MIN_MISS_COUNT;
-private int evictionCount;
-private byte[] nextKey = {};
-private long scannedBytes;
+    // A running scan owns the fields after this one.
+    private volatile boolean isScanning;
+    private long requiredMissCount = MIN_MISS_COUNT;
+    private int evictionCount;
+    private byte[] nextKey = {};
+    private long scannedBytes;
 
-RowCacheLoader(RowCache cache, StoreRouter router) {
-this.cache = cache;
-this.router = router;
-}
+    RowCacheLoader(RowCache cache, StoreRouter router) {
+        this.cache = cache;
+        this.router = router;
+    }
 
-/** Counts a point read of the table files that has returned {@code value}. */
-void recordRead(byte @Nullable [] value) {
-if (value != null) {
-missCount.increment();
-}
-}
+    /** Counts a point read of the table files that has returned {@code value}. */
+    void recordRead(byte @Nullable [] value) {
+        if (value != null) {
+            missCount.increment();
+        }
+    }
 
-synchronized void startIfNeeded() {
-if (isScanning || missCount.sum() < requiredMissCount || !cache.isCached(Family.ROWS)) {
-return;
-}
-missCount.reset();
-int previousEvictionCount = evictionCount;
-evictionCount = cache.getEvictionCount();
-if (evictionCount == previousEvictionCount) {
-scannedBytes = 0;
-isScanning = true;
-scheduleStep();
-}
-}
+    synchronized void startIfNeeded() {
+        if (isScanning || missCount.sum() < requiredMissCount || !cache.isCached(Family.ROWS)) {
+            return;
+        }
+        missCount.reset();
+        int previousEvictionCount = evictionCount;
+        evictionCount = cache.getEvictionCount();
+        if (evictionCount == previousEvictionCount) {
+            scannedBytes = 0;
+            isScanning = true;
+            scheduleStep();
+        }
+    }
 
-/** Returns whether a further step is needed. */
-boolean loadNextRows() {
-try {
-router.runRound((routing, _) -> loadRows(routing));
-return nextKey.length > 0 && scannedBytes < MAX_READ_BYTES_PER_CACHE_BYTE * cache.getMaxBytes() && cache.getEvictionCount() == evictionCount;
-} catch (StorageException exception) {
+    /** Returns whether a further step is needed. */
+    boolean loadNextRows() {
+        try {
+            router.runRound((routing, _) -> loadRows(routing));
+            return nextKey.length > 0
+                    && scannedBytes < MAX_READ_BYTES_PER_CACHE_BYTE * cache.getMaxBytes()
+                    && cache.getEvictionCount() == evictionCount;
+        } catch (StorageException exception) {
             LOGGER.warn("Cannot load the row cache: {}", exception.toString());
             return false;
         }
@@ -93,31 +94,31 @@ return nextKey.length > 0 && scannedBytes < MAX_READ_BYTES_PER_CACHE_BYTE * cach
     /** Waits for the current step. */
     @Override
     public void close() {
-synchronized (this) {
-executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-executor.shutdown();
-}
-executor.close();
-}
+        synchronized (this) {
+            executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+            executor.shutdown();
+        }
+        executor.close();
+    }
 
-private synchronized void scheduleStep() {
-if (!executor.isShutdown()) {
-var _ = executor.schedule(this::runStep, STEP_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-}
-}
+    private synchronized void scheduleStep() {
+        if (!executor.isShutdown()) {
+            var _ = executor.schedule(this::runStep, STEP_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
 
-private void runStep() {
+    private void runStep() {
 
-if (loadNextRows()) {
-scheduleStep();
-} else {
-missCount.reset();
-requiredMissCount = MIN_MISS_COUNT + scannedBytes / SCANNED_BYTES_PER_MISS;
-isScanning = false;
-}
-}
+        if (loadNextRows()) {
+            scheduleStep();
+        } else {
+            missCount.reset();
+            requiredMissCount = MIN_MISS_COUNT + scannedBytes / SCANNED_BYTES_PER_MISS;
+            isScanning = false;
+        }
+    }
 
-private void loadRows(Routing routing) {
+    private void loadRows(Routing routing) {
         // A larger step would outrun the growth of the cache.
         long stepBytes = Math.min(cache.getStripeBytes() * 3 / 4, MAX_STEP_BYTES);
         long endBytes = scannedBytes + stepBytes;

@@ -32,7 +32,7 @@ final class RowCacheShard {
     private static final int MAX_RECORD_BYTES = CHUNK_BYTES / 8;
     private static final int MAX_USE_COUNT = 4;
     private static final int MIN_HOT_USE_COUNT = 2;
-private static final int MIN_LIVE_BYTES_PER_HOT_BYTE = 5;
+    private static final int MIN_LIVE_BYTES_PER_HOT_BYTE = 5;
     private static final int COLD = -1;
     private static final int REMOVED = -2;
     private static final int NO_ADDRESS = 0;
@@ -110,26 +110,31 @@ private static final int MIN_LIVE_BYTES_PER_HOT_BYTE = 5;
     /** Only one thread at a time may call this on the shards that share a {@link RowCompressor}. */
     void putRecord(int hash, byte[] key, byte[] value) {
         if (CachedRow.HEADER_BYTES + key.length + value.length > MAX_RECORD_BYTES) {
-removeRecord(hash);
-return;
-}
-runLocked(() -> {
-CachedRow row = findRow(hash);
-int oldUseCount = row == null ? COLD : row.getUseCount();
-// With uniform keys, most rows would become hot in time.
-boolean isHot = oldUseCount >= MIN_HOT_USE_COUNT || (oldUseCount + 1 == MIN_HOT_USE_COUNT && hotBytes < liveBytes / MIN_LIVE_BYTES_PER_HOT_BYTE);
-byte[] compressedValue = isHot || !shouldCompressWrites() ? null : compressor.compressValue(value);
-int requiredBytes = CachedRow.HEADER_BYTES + key.length + (compressedValue == null ? value : compressedValue).length;
-if (row == null || row.getSize() < requiredBytes || (compressedValue != null && !row.isCompressed()) || !row.hasKey(key)) {
-removeRow(row);
-row = appendRow(hash, key, requiredBytes + (compressedValue == null ? SPARE_BYTES : 0));
-}
-setUseCount(row, isHot ? MAX_USE_COUNT : Math.min(oldUseCount + 1, MIN_HOT_USE_COUNT - 1));
-row.writeValue(value, compressedValue, compressor.getDictionaryId());
-});
-}
+            removeRecord(hash);
+            return;
+        }
+        runLocked(() -> {
+            CachedRow row = findRow(hash);
+            int oldUseCount = row == null ? COLD : row.getUseCount();
+            // With uniform keys, most rows would become hot in time.
+            boolean isHot = oldUseCount >= MIN_HOT_USE_COUNT
+                    || (oldUseCount + 1 == MIN_HOT_USE_COUNT && hotBytes < liveBytes / MIN_LIVE_BYTES_PER_HOT_BYTE);
+            byte[] compressedValue = isHot || !shouldCompressWrites() ? null : compressor.compressValue(value);
+            int requiredBytes =
+                    CachedRow.HEADER_BYTES + key.length + (compressedValue == null ? value : compressedValue).length;
+            if (row == null
+                    || row.getSize() < requiredBytes
+                    || (compressedValue != null && !row.isCompressed())
+                    || !row.hasKey(key)) {
+                removeRow(row);
+                row = appendRow(hash, key, requiredBytes + (compressedValue == null ? SPARE_BYTES : 0));
+            }
+            setUseCount(row, isHot ? MAX_USE_COUNT : Math.min(oldUseCount + 1, MIN_HOT_USE_COUNT - 1));
+            row.writeValue(value, compressedValue, compressor.getDictionaryId());
+        });
+    }
 
-void putRecordIfAbsent(int hash, byte[] key, byte[] value) {
+    void putRecordIfAbsent(int hash, byte[] key, byte[] value) {
         runLocked(() -> {
             if (findRow(hash) == null) {
                 putRecord(hash, key, value);
@@ -172,7 +177,8 @@ void putRecordIfAbsent(int hash, byte[] key, byte[] value) {
     }
 
     /** The count wraps around. */
-int getEvictionCount() { return evictionCount;
+    int getEvictionCount() {
+        return evictionCount;
     }
 
     int getLiveBytes() {
@@ -287,12 +293,13 @@ int getEvictionCount() { return evictionCount;
     }
 
     private boolean shouldCompressWrites() {
-return compactedChunkIndex >= 0 && chunkCount == chunkLimit && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT;
-}
+        return compactedChunkIndex >= 0 && chunkCount == chunkLimit && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT;
+    }
 
-private void setUseCount(CachedRow row, int useCount) {
-hotBytes += (useCount >= MIN_HOT_USE_COUNT ? row.getSize() : 0) - (row.getUseCount() >= MIN_HOT_USE_COUNT ? row.getSize() : 0);
-row.setUseCount(useCount);
+    private void setUseCount(CachedRow row, int useCount) {
+        hotBytes += (useCount >= MIN_HOT_USE_COUNT ? row.getSize() : 0)
+                - (row.getUseCount() >= MIN_HOT_USE_COUNT ? row.getSize() : 0);
+        row.setUseCount(useCount);
     }
 
     private void lowerUseCount(CachedRow row, boolean isFull) {

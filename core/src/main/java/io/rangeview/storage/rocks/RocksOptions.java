@@ -3,13 +3,16 @@ package io.rangeview.storage.rocks;
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.Family;
+import java.io.File;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 
@@ -58,6 +62,9 @@ public final class RocksOptions implements AutoCloseable {
     static final int LEVEL_0_STOP_MARGIN = 16;
     /** Index entries between restart points share their key prefix and omit their block offset, which halves an index. */
     private static final int INDEX_RESTART_INTERVAL = 16;
+
+    /** A compaction has a buffer of this size for each sorted run. */
+    private static final int COMPACTION_READAHEAD_BYTES = 256 << 10;
 
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
@@ -111,9 +118,14 @@ public final class RocksOptions implements AutoCloseable {
         return compactionSpace;
     }
 
-    DBOptions createDatabaseOptions(boolean isCreationAllowed, boolean isFormat1) {
+    DBOptions createDatabaseOptions(Path directory, boolean isCreationAllowed, boolean isFormat1) {
+        // A compaction's input is about to be deleted, so it should displace nothing in the page cache. RocksJava has
+        // no setter for this.
+        Properties properties = new Properties();
+        properties.setProperty("use_direct_io_for_compaction_reads", String.valueOf(supportsDirectIo(directory)));
         return nativeObjects
-                .register(new DBOptions())
+                .register(DBOptions.getDBOptionsFromProps(properties))
+                .setCompactionReadaheadSize(COMPACTION_READAHEAD_BYTES)
                 .setCreateIfMissing(isCreationAllowed)
                 .setCreateMissingColumnFamilies(isCreationAllowed)
                 .setParanoidChecks(!isSalvaging)
@@ -211,6 +223,21 @@ public final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         nativeObjects.close();
+    }
+
+    /** RocksDB would fail on a file system without it, such as tmpfs before Linux 6.6. */
+    private static boolean supportsDirectIo(Path directory) {
+        File probe = directory.resolve("direct-io-probe").toFile();
+        try (EnvOptions directWrites = new EnvOptions().setUseDirectWrites(true);
+                Options options = new Options();
+                SstFileWriter writer = new SstFileWriter(directWrites, options)) {
+            writer.open(probe.toString());
+            return true;
+        } catch (RocksDBException _) {
+            return false;
+        } finally {
+            var _ = probe.delete();
+        }
     }
 
     private static int computeJobCount(long bufferBytes) {

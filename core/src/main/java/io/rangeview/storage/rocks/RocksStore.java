@@ -406,7 +406,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             ROW_KEY_FAMILIES.forEach(
                     family -> descriptors.get(family.ordinal()).getOptions().setDisableAutoCompactions(true));
             RocksDB opened = RocksDB.open(
-                    options.createDatabaseOptions(version == null, Arrays.equals(version, FORMAT_VERSION_1)),
+                    options.createDatabaseOptions(directory, version == null, Arrays.equals(version, FORMAT_VERSION_1)),
                     directory.toString(),
                     descriptors,
                     families);

@@ -190,24 +190,26 @@ final class IntervalCacheTest {
     }
 
     @Test
-void shortScansEvictTheRecordsOfLongScansFirst() {
-cache.close();
-cache = new IntervalCache(1 << 20);
-writeAndFlush(0, 1400, new byte[1000]);
-for (int start = 800; start < 1400; start += 200) {
-scanKeys(start, start + 200, false);
-}
+    void shortScansEvictTheRecordsOfLongScansFirst() {
+        cache.close();
+        cache = new IntervalCache(1 << 20);
+        writeAndFlush(0, 1400, new byte[1000]);
+        for (int start = 800; start < 1400; start += 200) {
+            scanKeys(start, start + 200, false);
+        }
 
-for (int start = 0; start < 800; start += 20) {
-scanKeys(start, start + 20, false);
-}
+        for (int start = 0; start < 800; start += 20) {
+            scanKeys(start, start + 20, false);
+        }
 
-assertThat(scanKeys(0, 800, false)).as("bytes read for the short scans' keys").isZero();
-assertThat(scanKeys(800, 1400, false)).isPositive();
-}
+        assertThat(scanKeys(0, 800, false))
+                .as("bytes read for the short scans' keys")
+                .isZero();
+        assertThat(scanKeys(800, 1400, false)).isPositive();
+    }
 
-@Test
-void snapshotReadsStoredRecordsAfterCacheIsClosed() {
+    @Test
+    void snapshotReadsStoredRecordsAfterCacheIsClosed() {
         writeAndFlush(0, 20, new byte[VALUE_BYTES]);
         scanKeys(0, 20, false);
         SnapshotPair snapshots = openSnapshots();

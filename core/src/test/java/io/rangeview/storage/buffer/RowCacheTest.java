@@ -136,17 +136,17 @@ final class RowCacheTest {
     }
 
     @Test
-void keepsInsertedRowsThatFitOnlyIfNearlyAllAreCompressed() {
-int rowCount = 14_000; // 5.6 MB of values.
-try (var rows = new RowCache(4 << 20)) {
-writeTextRows(rows, IntStream.range(0, rowCount));
+    void keepsInsertedRowsThatFitOnlyIfNearlyAllAreCompressed() {
+        int rowCount = 14_000; // 5.6 MB of values.
+        try (var rows = new RowCache(4 << 20)) {
+            writeTextRows(rows, IntStream.range(0, rowCount));
 
-assertThat(countCorrectHits(rows)).isEqualTo(rowCount);
-}
-}
+            assertThat(countCorrectHits(rows)).isEqualTo(rowCount);
+        }
+    }
 
-@Test
-void returnsOnlyTheLastWrittenValueWhileCapacityChanges() {
+    @Test
+    void returnsOnlyTheLastWrittenValueWhileCapacityChanges() {
         try (var rows = new RowCache(1 << 20, 6 << 20)) {
             WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
             for (int step = 1; step <= 1000; step++) {

@@ -60,7 +60,7 @@ final class BulkLoadBenchmark {
         try (Cache cache = new LRUCache(64 << 20);
                 FlushPacer pacer = new FlushPacer();
                 RocksOptions options = new RocksOptions(RocksOptions.Role.VIEW, cache, pacer, BATCH_BYTES)) {
-            DBOptions databaseOptions = options.createDatabaseOptions(true, false);
+            DBOptions databaseOptions = options.createDatabaseOptions(Path.of(arguments[0]), true, false);
             List<ColumnFamilyDescriptor> descriptors = options.createFamilyDescriptors();
             try (RocksDB database = RocksDB.open(databaseOptions, arguments[0], descriptors, families);
                     Options fileOptions = new Options(

@@ -96,7 +96,7 @@ final class PinnedIndexMemoryTest {
         try (FlushOptions flushOptions = new FlushOptions();
                 WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
                 RocksDB database = RocksDB.open(
-                        options.createDatabaseOptions(false, false),
+                        options.createDatabaseOptions(directory, false, false),
                         directory.toString(),
                         options.createFamilyDescriptors(),
                         families)) {

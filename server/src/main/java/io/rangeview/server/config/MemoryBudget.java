@@ -144,7 +144,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     public List<String> getJvmOptions() {
         long heapMebibytes = getMaxHeapBytes() / MEBIBYTE;
         List<String> options = new ArrayList<>(List.of(
-                "-Xms" + heapMebibytes + "m",
+                "-Xms" + (hasElasticHeap() ? heapMebibytes * 2 / 3 : heapMebibytes) + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
                 "-XX:+UseG1GC",
@@ -156,6 +156,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The statistics file is memory-mapped, so a busy disk could block a safepoint.
                 "-XX:+PerfDisableSharedMem",
+                // Relocation would make all 54 MiB of the class data archives resident.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:ArchiveRelocationMode=0",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(OBJECT_LAYOUT_OPTIONS);
@@ -164,7 +167,8 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         }
         if (getMaxHeapBytes() < MIN_EARLY_TENURING_HEAP_BYTES) {
             // The queues' survivors exceed the default tenth, and a failed evacuation ends in a full collection.
-            options.add("-XX:G1ReservePercent=25");
+            // An elastic heap also has its uncommitted part.
+            options.add("-XX:G1ReservePercent=" + (hasElasticHeap() ? 10 : 25));
         } else {
             // Collections are seconds apart, so what survives two is long-lived. See
             // journal/design/garbage-collection.md.
@@ -175,12 +179,18 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
             // waits whenever a preempted background thread holds the arena's lock.
             options.add("-Dio.netty.allocator.lowMemory=false");
         }
-        if (defersHugePages()) {
-            // While the write buffers are empty, G1 would touch regions that it does not use later. The row cache gets
-            // that memory.
-            options.add("-XX:MaxNewSize=" + heapMebibytes * MAX_YOUNG_PERCENT / 100 + "m");
-            // The write buffers alone reach the adaptive threshold, so G1 would mark continuously.
-            options.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=58"));
+        if (hasElasticHeap()) {
+            options.addAll(List.of(
+                    "-XX:MaxNewSize=" + heapMebibytes * MAX_YOUNG_PERCENT / 100 + "m",
+                    // With the defaults, ordinary load would expand the heap, and nothing would shrink it.
+                    "-XX:MinHeapFreeRatio=5",
+                    "-XX:MaxHeapFreeRatio=15",
+                    "-XX:GCTimeRatio=6",
+                    // What survives two collections lives until its buffer is flushed.
+                    "-XX:MaxTenuringThreshold=2",
+                    // The write buffers alone reach the adaptive threshold, so G1 would mark continuously.
+                    "-XX:-G1UseAdaptiveIHOP",
+                    "-XX:InitiatingHeapOccupancyPercent=70"));
         }
         if (usesHugePages()) {
             options.add("-XX:+UseTransparentHugePages");
@@ -205,6 +215,11 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */
     private boolean usesHugePages() {
         return !isSmallNode() && OperatingSystem.isLinux();
+    }
+
+    /** Such a heap takes its last third only under overload. Otherwise the row cache has that memory. See journal/design/resident-rows.md. */
+    private boolean hasElasticHeap() {
+        return !isSmallNode() && totalBytes < MIN_EAGER_HUGE_PAGE_BYTES;
     }
 
     private boolean isSmallNode() {
