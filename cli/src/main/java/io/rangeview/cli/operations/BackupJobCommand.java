@@ -66,13 +66,17 @@ abstract class BackupJobCommand extends BaseCommand {
                     : "copied %d rows, %s".formatted(job.rebuiltRows(), Quantities.formatBytes(job.scannedBytes()));
             getOutput()
                     .printf(
-                            "%s. Backup %s at %s: %s%n",
-                            JobReports.describeProgress(job), job.backup(), job.location(), outcome);
+                            "%s. %s at %s: %s%n",
+                            JobReports.describeProgress(job), describeContent(job), job.location(), outcome);
         }
         return ExitCode.OK;
     }
 
     void checkOptions() {}
+
+    String describeContent(JobStatus job) {
+        return "Backup " + job.backup();
+    }
 
     void prepareJob(ClusterClient client) throws InterruptedException {}
 

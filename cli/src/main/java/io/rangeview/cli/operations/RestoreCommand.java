@@ -57,6 +57,11 @@ public final class RestoreCommand extends BackupJobCommand {
     }
 
     @Override
+    String describeContent(JobStatus job) {
+        return super.describeContent(job) + (time == null ? "" : " and its changes up to " + time);
+    }
+
+    @Override
     void prepareJob(ClusterClient client) throws InterruptedException {
         if (time != null && time.isBefore(Instant.now())) {
             waitUntilArchived(client, resolveLocation(location), time);

@@ -293,6 +293,9 @@ final class TransactionApplier {
                 new Command.Write(timeMicros, intent.getWaiterId(), kind, write, null, uncertaintySeconds, null);
         // The leader otherwise confirms only the entries up to the write's own.
         context.rowDependentIds().add(command.id());
+        context.recorder()
+                .archiveChange(
+                        new ArchivedChange.QueuedWrite(intent.getPosition().timeMicros()));
         return writes.finishWrite(command, decideStoredWrite(command));
     }
 

@@ -18,6 +18,7 @@ public sealed interface ArchivedChange extends Encodable {
     int PART_TAG = 2;
     int DELETE_STEP_TAG = 3;
     int SCHEMA_TAG = 4;
+    int QUEUED_WRITE_TAG = 5;
 
     /** Returns what the change adds to the sum of the digests of the range's tables. */
     default long digestDelta() {
@@ -52,6 +53,14 @@ public sealed interface ArchivedChange extends Encodable {
         }
     }
 
+    /** Precedes the rows of a write that has waited for intents since the leader time {@code arrivalMicros}. */
+    record QueuedWrite(long arrivalMicros) implements ArchivedChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(QUEUED_WRITE_TAG).writeLong(arrivalMicros);
+        }
+    }
+
     /** Follows the rows of each step of a delete that takes several entries. The last step has no {@code remainders}. */
     record DeleteStep(WriteId id, List<PendingDelete.Remainder> remainders, boolean hasOtherDeletes)
             implements ArchivedChange {
@@ -82,6 +91,7 @@ public sealed interface ArchivedChange extends Encodable {
         return switch (tag) {
             case ROW_TAG -> new RowVersion(reader.readLong(), RowMutation.readFrom(reader));
             case PART_TAG -> new TransactionPart(reader.readLong());
+            case QUEUED_WRITE_TAG -> new QueuedWrite(reader.readLong());
             case DELETE_STEP_TAG ->
                 new DeleteStep(
                         WriteId.readFrom(reader),
