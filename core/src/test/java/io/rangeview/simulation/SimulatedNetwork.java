@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import io.rangeview.codec.Encodable;
 import io.rangeview.transport.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The links between simulated processes and their faults. Partitions name addresses, so they outlast restarts. */
@@ -37,6 +39,7 @@ public final class SimulatedNetwork {
     private final Map<InetSocketAddress, SlowLink> slowLinks = new HashMap<>();
     private final Map<Link, Long> distanceNanosByLink = new HashMap<>();
     private MessageFilter filter = (_, _, _, _) -> false;
+    private BiConsumer<Channel, Encodable> observer = (_, _) -> {};
     private double lossProbability;
     private double duplicationProbability;
     private long maxDelayNanos = 1_000_000;
@@ -130,6 +133,15 @@ public final class SimulatedNetwork {
 
     public void setFilter(MessageFilter filter) {
         this.filter = filter;
+    }
+
+    /** {@code observer} gets every message before it is encoded, also those of a node to itself. */
+    public void setObserver(BiConsumer<Channel, Encodable> observer) {
+        this.observer = observer;
+    }
+
+    void observeMessage(Channel channel, Encodable message) {
+        observer.accept(channel, message);
     }
 
     /** Returns the number of messages sent between different nodes. */

@@ -89,6 +89,7 @@ public final class SimulatedTransport implements Transport {
     }
 
     private void queueMessage(long nodeId, Channel channel, Encodable message, boolean isDeferred) {
+        network.observeMessage(channel, message);
         byte[] bytes = message.toBytes();
         if (bytes.length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("message of " + bytes.length + " bytes exceeds MAX_MESSAGE_BYTES");
@@ -137,6 +138,7 @@ public final class SimulatedTransport implements Transport {
             send(nodeId, channel, message);
             return;
         }
+        network.observeMessage(channel, message);
         byte[] bytes = message.toBytes();
         endpoint.bulkQueue.addMessage(bytes.length, () -> {
             if (!endpoint.isClosed) {
@@ -221,6 +223,10 @@ public final class SimulatedTransport implements Transport {
         } catch (DecodingException exception) {
             return false;
         }
+    }
+
+    public MessageHandler getHandler(Channel channel) {
+        return handlers.get(channel);
     }
 
     /** Tells every peer that this process has ended. */

@@ -148,7 +148,6 @@ final class MessageFuzzTest {
         }
     }
 
-    /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair, a backup and load reports. */
     private void recordMessages(long seed) {
         random = new SplittableRandom(seed);
         cluster = new ShipmentCluster(seed, 4);
@@ -158,6 +157,13 @@ final class MessageFuzzTest {
                     .add(new Message(senderId, receiverId, channel, bytes.clone()));
             return false;
         });
+        causeTrafficOnEveryChannel(cluster, random);
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        assertThat(messagesByChannel.keySet()).isEqualTo(CHANNELS);
+    }
+
+    /** Causes traffic on every channel: writes, reads, a build, a snapshot, a repair, a backup and load reports. */
+    static void causeTrafficOnEveryChannel(ShipmentCluster cluster, SplittableRandom random) {
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 2_000);
         cluster.createView(DRIVER_VIEW);
         cluster.getMachine(3).replaceDisk(new SimulatedDisk(cluster.getSimulator()));
@@ -184,8 +190,6 @@ final class MessageFuzzTest {
         awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
         // It verifies the files, and then fails because the table exists.
         awaitJob(cluster, startJob(cluster, JobKind.RESTORE, WHOLE_BACKUP));
-        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
-        assertThat(messagesByChannel.keySet()).isEqualTo(CHANNELS);
     }
 
     private void injectMessages(Set<Channel> channels, Function<Message, byte[]> damage) {

@@ -31,7 +31,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Generates the logs of {@link RecordedLogTest} from fixed seeds. {@code scripts/record-logs} runs it. */
+/** Generates the logs of {@link RecordedLogTest} from fixed seeds. {@code scripts/record-version} runs it. */
 public final class LogGenerator {
     private static final List<String> ALL_COLUMNS =
             List.of("depot", "depot", "note", "truck", "tags", "fees", "events", "events", "size", "crew");
@@ -47,6 +47,7 @@ public final class LogGenerator {
     private final RandomOperations operations;
     private final RandomClients clients;
     private final RandomBatches batches;
+    private final RandomTransactions transactions;
     private int batchPercent = 8;
     private int copyInterval = 15;
     private int schemaChangeInterval = 150;
@@ -59,6 +60,7 @@ public final class LogGenerator {
         operations = new RandomOperations(random, schema, columnNames);
         clients = new RandomClients(recorder, random, schema, writerCount);
         batches = new RandomBatches(recorder, random, clients);
+        transactions = new RandomTransactions(recorder, random, clients);
     }
 
     /** Writes the recording to the file {@code arguments[0]}. */
@@ -69,6 +71,11 @@ public final class LogGenerator {
                         .generateUpgrade("upgrade from format 1", true),
                 new LogGenerator(2, EntryFormat.FORMAT_3, ALL_COLUMNS, 4)
                         .generateUpgrade("upgrade from format 3", false),
+                new LogGenerator(17, EntryFormat.FORMAT_4, ALL_COLUMNS, 4)
+                        .generateUpgrade("upgrade from format 4", false),
+                new LogGenerator(18, EntryFormat.FORMAT_5, ALL_COLUMNS, 4)
+                        .generateUpgrade("upgrade from format 5", false),
+                new LogGenerator(19, current, SCALAR_COLUMNS, 1).generateCounters("counters"),
                 new LogGenerator(3, current, ALL_COLUMNS, 6).generateWrites("all columns", 8, 2000),
                 new LogGenerator(4, current, SCALAR_COLUMNS, 2).generateWrites("scalars", 5, 1000),
                 new LogGenerator(5, current, LIST_COLUMNS, 2).generateWrites("lists", 5, 1800),
@@ -115,7 +122,7 @@ public final class LogGenerator {
     private RecordedLog generateContention(String name) {
         for (int stepIndex = 0; stepIndex < 500; stepIndex++) {
             WriteTimestamp timestamp = clients.createDriverTimestamp(random.nextInt(3));
-            batches.submitBatch(IntStream.range(0, 2)
+            submitBatch(IntStream.range(0, 2)
                     .mapToObj(route -> clients.createWrite(
                             route, List.of(operations.drawUpsert(0, RowOperation.NO_READ_TIME)), timestamp))
                     .toList());
@@ -177,7 +184,7 @@ public final class LogGenerator {
                     : operations.createRangeDelete(0, 1, LARGE_PARTITION_ROW_COUNT);
             PartitionWrite write = clients.createWrite(0, List.of(delete), clients.drawTimestamp());
             if (round % 3 == 2) {
-                batches.submitBatch(List.of(write, clients.createWrite(1, drawOperations(1), write.timestamp())));
+                submitBatch(List.of(write, clients.createWrite(1, drawOperations(1), write.timestamp())));
             } else if (round != 3) {
                 clients.submitWrite(write);
             }
@@ -233,6 +240,34 @@ public final class LogGenerator {
         return finishLog(name);
     }
 
+    private RecordedLog generateCounters(String name) {
+        Table table = schema.addCounterTable();
+        for (int stepIndex = 0; stepIndex < 400; stepIndex++) {
+            List<RowOperation> drawn = IntStream.rangeClosed(0, random.nextInt(3))
+                    .mapToObj(_ -> operations.drawCounterOperation(table))
+                    .toList();
+            clients.submitWrite(new PartitionWrite(
+                    table.id(), schema.getVersion(), RandomOperations.encodeKey(0), drawn, WriteTimestamp.NONE, true));
+            recorder.advanceTime(random.nextInt(3) * TICK_MICROS);
+            if (stepIndex == 200) {
+                recorder.recordImage();
+            }
+        }
+        return finishLog(name);
+    }
+
+    private void submitBatch(List<PartitionWrite> writes) {
+        if (!recorder.hasFormat5()) {
+            batches.submitBatch(writes);
+            return;
+        }
+        List<PartitionWrite> conditionalWrites =
+                writes.stream().map(write -> addConditions(write, 0)).toList();
+        boolean isConditional =
+                random.nextInt(4) == 0 && conditionalWrites.stream().allMatch(write -> write.conditions() != null);
+        transactions.submitTransaction(isConditional ? conditionalWrites : writes);
+    }
+
     private boolean hasDeletes() {
         return recorder.getPendingWork().hasDeletes();
     }
@@ -243,7 +278,7 @@ public final class LogGenerator {
         PartitionWrite write = clients.createWrite(0, List.of(upsert), clients.drawTimestamp());
         switch (random.nextInt(8)) {
             case 0, 1, 2 -> clients.submitWrite(addConditions(write, firstStop));
-            case 3 -> batches.submitBatch(List.of(write, clients.createWrite(1, drawOperations(1), write.timestamp())));
+            case 3 -> submitBatch(List.of(write, clients.createWrite(1, drawOperations(1), write.timestamp())));
             case 4 -> {
                 List<RowOperation> deletes = IntStream.range(0, random.nextInt(8) == 0 ? 20 : 1)
                         .mapToObj(index ->
@@ -268,7 +303,7 @@ public final class LogGenerator {
         int route = random.nextInt(ROUTE_COUNT) * random.nextInt(2);
         WriteTimestamp timestamp = clients.drawTimestamp();
         if (random.nextInt(100) < batchPercent) {
-            batches.submitBatch(IntStream.of(route, (route + 1) % ROUTE_COUNT)
+            submitBatch(IntStream.of(route, (route + 1) % ROUTE_COUNT)
                     .mapToObj(partRoute -> clients.createWrite(partRoute, drawOperations(partRoute), timestamp))
                     .toList());
         } else if (recorder.hasFormat4() && random.nextInt(copyInterval) == 0) {
@@ -306,6 +341,7 @@ public final class LogGenerator {
     }
 
     private void proposeMaintenance() {
+        transactions.advanceIntents();
         long nowMicros = recorder.getNowMicros();
         if (random.nextInt(schemaChangeInterval) == 0) {
             schema.applyRandomChange();
@@ -332,7 +368,8 @@ public final class LogGenerator {
     }
 
     private void recordImageWithUnfinishedBatch() {
-        while (recorder.getPendingWork().batches().isEmpty()) {
+        while (recorder.getPendingWork().batches().isEmpty()
+                && !recorder.getRange().getState().getIntents().hasIntents()) {
             runSteps(1);
         }
         recorder.recordImage();

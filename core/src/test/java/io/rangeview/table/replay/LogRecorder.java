@@ -14,7 +14,6 @@ import java.util.Queue;
 final class LogRecorder {
     private static final long START_MICROS = 1_750_000_000_000_000L;
     private static final int CHECKPOINT_INTERVAL_ENTRIES = 40;
-    private static final int TAG_BIT_COUNT = 5;
 
     private record Task(long dueMicros, long sequence, Runnable action) {}
 
@@ -45,6 +44,10 @@ final class LogRecorder {
         return format.isAtLeast(EntryFormat.FORMAT_4);
     }
 
+    boolean hasFormat5() {
+        return format.isAtLeast(EntryFormat.FORMAT_5);
+    }
+
     /** Selects the format of the following entries. */
     void setFormat(EntryFormat newFormat) {
         format = newFormat;
@@ -66,7 +69,7 @@ final class LogRecorder {
 
     /** Returns the entry's first outcome, or null. */
     WriteOutcome appendEntry(byte[] payload) {
-        payload[0] = (byte) (format.ordinal() << TAG_BIT_COUNT | (payload[0] & ((1 << TAG_BIT_COUNT) - 1)));
+        format.writeFormat(payload);
         List<WriteOutcome> entryOutcomes = range.applyEntry(payload);
         payloads.add(payload);
         outcomes.add(ReplayedRange.describeOutcomes(entryOutcomes));

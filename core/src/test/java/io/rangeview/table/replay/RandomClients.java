@@ -1,5 +1,6 @@
 package io.rangeview.table.replay;
 
+import io.rangeview.request.Attempt;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
@@ -7,6 +8,7 @@ import io.rangeview.request.ResendHash;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
@@ -78,8 +80,18 @@ final class RandomClients {
             default -> new IssueTime(nowMicros, 1024);
         };
         long micros = nowMicros + CLOCK_OFFSET_TICKS[writerIndex % CLOCK_OFFSET_TICKS.length] * TICK_MICROS;
-        return WriteTimestamp.ofDriver(micros, 0x0101_0101_0101_0101L * (writerIndex + 1))
-                .withIssueTime(issueTime);
+        long writerId = 0x0101_0101_0101_0101L * (writerIndex + 1);
+        WriteTimestamp timestamp = WriteTimestamp.ofDriver(micros, writerId).withIssueTime(issueTime);
+        if (!recorder.hasFormat5()) {
+            return timestamp;
+        }
+        Attempt.Declaration declaration =
+                Attempt.Declaration.values()[writerIndex % Attempt.Declaration.values().length];
+        Attempt.Confirmation confirmation = random.nextInt(4) == 0
+                ? Attempt.Confirmation.values()[random.nextInt(Attempt.Confirmation.values().length)]
+                : Attempt.Confirmation.NONE;
+        return timestamp.withAttempt(new Attempt(
+                writerId, micros, declaration, micros < nowMicros - ClusterClock.TOLERANCE_MICROS, confirmation));
     }
 
     PartitionWrite createWrite(int route, List<RowOperation> operations, WriteTimestamp timestamp) {

@@ -12,6 +12,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Table;
 import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.util.ArrayList;
@@ -42,6 +43,29 @@ final class RandomOperations {
             case 2 -> new RowOperation.DeleteRow(List.of());
             case 3 -> createRangeDelete(route, stop, stop + 2);
             default -> drawUpsert(stop, RowOperation.NO_READ_TIME);
+        };
+    }
+
+    RowOperation drawCounterOperation(Table table) {
+        Column column = random.nextInt(4) == 0
+                ? table.staticColumns().getFirst()
+                : table.regularColumns().getFirst();
+        List<byte[]> clustering = column.isStatic() ? List.of() : encodeKey(random.nextInt(STOP_COUNT));
+        byte[] amount = Values.encodeBigint(pickOne(0L, 1L, -7L, Long.MAX_VALUE));
+        return switch (random.nextInt(12)) {
+            case 0 -> new RowOperation.DeleteRow(clustering);
+            case 1, 2 ->
+                new RowOperation.Upsert(
+                        clustering,
+                        false,
+                        List.of(new RowOperation.Assignment(column.id(), random.nextBoolean() ? null : amount)));
+            default ->
+                new RowOperation.Upsert(
+                        clustering,
+                        false,
+                        List.of(),
+                        List.of(new ElementUpdate(column.id(), ElementUpdate.Kind.INCREMENT, null, amount)),
+                        0);
         };
     }
 

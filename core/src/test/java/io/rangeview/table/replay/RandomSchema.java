@@ -1,10 +1,12 @@
 package io.rangeview.table.replay;
 
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
@@ -51,6 +53,7 @@ final class RandomSchema {
         table = new Table(1, "k", "stops", List.of(), List.of(), List.of(), Map.of(), null)
                 .withColumns(columns)
                 .withFormatVersion(tableFormatVersion);
+        table = ChangeStreams.setEnabled(table, recorder.hasFormat5() && random.nextInt(3) == 0);
         publishTables(List.of());
     }
 
@@ -79,6 +82,17 @@ final class RandomSchema {
         return stagedTable;
     }
 
+    /** Returns a table that the next schema change drops. */
+    Table addCounterTable() {
+        List<Column> columns = table.getPrimaryKey();
+        columns.add(new Column(2, "total", ScalarType.COUNTER, ColumnKind.STATIC, false));
+        columns.add(new Column(3, "hits", ScalarType.COUNTER, ColumnKind.REGULAR, false));
+        Table counterTable =
+                table.withId(schema.nextTableId()).withName("k", "counters").withColumns(columns);
+        publishTables(List.of(counterTable));
+        return counterTable;
+    }
+
     void publishStagedTable(Table stagedTable) {
         table = stagedTable.withName(table.keyspace(), table.name());
         publishTables(List.of());
@@ -103,6 +117,14 @@ final class RandomSchema {
             int firstId = tables.stream().mapToInt(other -> other.id() + 1).reduce(schema.nextTableId(), Math::max);
             tables.add(createView("by_depot", firstId, List.of()));
             tables.add(createView("tagged", firstId + 1, List.of(filter)));
+            if (recorder.hasFormat5() && table.hasCurrentFormat()) {
+                int indexId = schema.listIndexesOf(table.id()).stream()
+                        .map(Table::id)
+                        .findFirst()
+                        .orElse(firstId + 2);
+                tables.add(new IndexDefinition("tags_index", 5, IndexDefinition.Target.VALUES, null, Map.of())
+                        .createView(indexId, table, 8000, 1));
+            }
         }
         schema = schema.withTables(tables);
         recorder.appendEntry(Command.encodeSetSchema(recorder.getNowMicros(), new RangeSchema(schema)));

@@ -1,0 +1,147 @@
+package io.rangeview.simulation.cluster;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.metadata.RecordedMetadataLog;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.codec.Encodable;
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.codec.Json;
+import io.rangeview.replication.EncodableRaftMessage;
+import io.rangeview.simulation.SimulatedTransport;
+import io.rangeview.simulation.cluster.VersionRecording.MessageSample;
+import io.rangeview.transport.Channel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.LoggerFactory;
+
+/** Samples the traffic of simulated clusters for {@link RecordedVersionTest}. {@code scripts/record-version} runs it. */
+public final class VersionRecorder {
+    private static final List<Scenario> SCENARIOS = List.of(
+            Scenario.CRASHES,
+            Scenario.NETWORK,
+            Scenario.PEER_COPY,
+            Scenario.DRIFT,
+            Scenario.WITNESS_LAYOUT_CHANGES,
+            Scenario.SITES,
+            Scenario.SLOW_NODES,
+            Scenario.OVERRIDE,
+            Scenario.MEMBERSHIP);
+    private static final int MAX_SAMPLE_BYTES = 16 << 10;
+    private static final int MAX_MESSAGES_PER_CHANNEL = 60;
+
+    /** A message of a channel is examined only if fewer than this many had its length, because reflection is slow. */
+    private static final int MAX_MESSAGES_PER_LENGTH = 50;
+
+    private final List<ValueSample> values = new ArrayList<>();
+    private final Set<String> fieldKinds = new HashSet<>();
+    private final Map<Channel, SortedMap<Integer, byte[]>> messagesByChannel = new EnumMap<>(Channel.class);
+    private final Map<List<Object>, Integer> examinedCounts = new HashMap<>();
+    private final List<RecordedMetadataLog.Recorder> metadataRecorders = new ArrayList<>();
+
+    /** Writes the recording to the directory {@code arguments[0]}. */
+    public static void main(String[] arguments) throws IOException {
+        ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
+        byte[] content = Json.encode(new VersionRecorder().recordTraffic());
+        try (var output =
+                new GZIPOutputStream(Files.newOutputStream(Path.of(arguments[0], VersionRecording.FILE_NAME)))) {
+            output.write(content);
+        }
+    }
+
+    private VersionRecording recordTraffic() {
+        for (int index = 0; index < SCENARIOS.size(); index++) {
+            ClusterSimulation simulation = new ClusterSimulation(
+                    SCENARIOS.get(index), Workload.values()[index % Workload.values().length], index);
+            observeCluster(simulation.getCluster());
+            simulation.run();
+        }
+        ShipmentCluster cluster = new ShipmentCluster(1, 4);
+        observeCluster(cluster.getCluster());
+        MessageFuzzTest.causeTrafficOnEveryChannel(cluster, new SplittableRandom(1));
+        for (MetadataCommand command : listOperatorCommands()) {
+            cluster.waitFor(cluster.call(
+                    cluster.getMachine(0), node -> node.getMetadataService().submit(command)));
+        }
+        return new VersionRecording(
+                values,
+                selectMessages(),
+                metadataRecorders.stream()
+                        .map(RecordedMetadataLog.Recorder::finishLog)
+                        .toList(),
+                VersionRecording.listDeclarations(values));
+    }
+
+    /** Returns commands that no simulated operator submits. */
+    private static List<MetadataCommand> listOperatorCommands() {
+        return List.of(
+                new MetadataCommand.CreateRole(new Role("reader", null, List.of(), true)),
+                new MetadataCommand.AlterRole("reader", null, true, null),
+                new MetadataCommand.GrantPermission("reader", new Grant(Permission.READ, null)),
+                new MetadataCommand.RevokePermissions("reader", List.of(Permission.READ), null, null),
+                new MetadataCommand.DropRole("reader"),
+                new MetadataCommand.FinalizeUpgrade(FeatureVersions.SUPPORTED.latest() + 1));
+    }
+
+    private void observeCluster(SimulatedCluster cluster) {
+        RecordedMetadataLog.Recorder metadataRecorder = new RecordedMetadataLog.Recorder();
+        metadataRecorders.add(metadataRecorder);
+        examinedCounts.clear();
+        cluster.getNetwork().setObserver((channel, message) -> {
+            metadataRecorder.observeMessage(message);
+            byte[] bytes = message.toBytes();
+            if (bytes.length <= MAX_SAMPLE_BYTES
+                    && examinedCounts.merge(List.of(channel, bytes.length), 1, Integer::sum)
+                            <= MAX_MESSAGES_PER_LENGTH) {
+                if (channel == Channel.RAFT) {
+                    // A node takes another cluster's batch as proof of an old disk, and reads no further.
+                    collectValues(EncodableRaftMessage.splitBatch(bytes));
+                } else {
+                    collectValues(message);
+                    messagesByChannel
+                            .computeIfAbsent(channel, _ -> new TreeMap<>())
+                            .putIfAbsent(bytes.length, bytes);
+                }
+            }
+        });
+    }
+
+    private void collectValues(Object value) {
+        if (value instanceof List<?> list) {
+            list.forEach(this::collectValues);
+        } else if (value instanceof Record
+                || (value instanceof Encodable && value.getClass().isHidden())) {
+            ValueSample sample = ValueSample.createSample(value);
+            if (sample != null && fieldKinds.addAll(sample.listFieldKinds())) {
+                values.add(sample);
+            }
+            ValueSample.readFields(value).values().forEach(this::collectValues);
+        }
+    }
+
+    private List<MessageSample> selectMessages() {
+        SimulatedTransport receiver = VersionRecording.createReceiver();
+        List<MessageSample> samples = new ArrayList<>();
+        messagesByChannel.forEach((channel, messages) -> messages.values().stream()
+                .map(bytes -> new MessageSample(channel, bytes))
+                .filter(sample -> sample.isReadCompletely(receiver))
+                .limit(MAX_MESSAGES_PER_CHANNEL)
+                .forEach(samples::add));
+        return samples;
+    }
+}
