@@ -25,6 +25,7 @@
         <include>docs/**</include>
         <include>examples/*.*</include>
         <include>journal/**</include>
+        <include>packaging/monitoring/*</include>
         <include>packaging/rangeview.*</include>
         <include>scripts/lib/toolchain.sh</include>
       </includes>

@@ -10,6 +10,7 @@ package io.rangeview.storage;
  */
 public record StoreStatistics(
         long flushBytesPerSecond,
+        long pendingCompactionBytes,
         long blobBytes,
         long liveBlobBytes,
         long relocatedBlobBytes,

@@ -17,12 +17,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +107,22 @@ class MonitoringTest {
         assertThat(sumSeries(lines, "cql_errors_total{code=\"syntax_error\"}")).isEqualTo(1);
         assertThat(sumSeries(lines, "view_replicas{view=\"ks.by_depot\"}")).isEqualTo(12);
         assertThat(sumSeries(lines, "disk_free_bytes")).isPositive();
+        // The progress metric exists only while a job runs.
+        for (String fileName : List.of("alerts.yaml", "dashboard.json")) {
+            assertThat(listMetricNames(Files.readString(Path.of("../packaging/monitoring", fileName))))
+                    .as("metrics in %s", fileName)
+                    .isNotEmpty()
+                    .isSubsetOf(listMetricNames(String.join("\n", lines) + " rangeview_job_progress_ratio"));
+        }
+    }
+
+    private static List<String> listMetricNames(String text) {
+        return Pattern.compile("rangeview_\\w+")
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .distinct()
+                .toList();
     }
 
     /** The accesses repeat, because a slow machine may let earlier ones expire. */

@@ -209,6 +209,7 @@ public final class RocksStores implements AutoCloseable {
         BlobUsage view = viewStore.getBlobUsage();
         return new StoreStatistics(
                 pacer.getBytesPerSecond(),
+                shared.compactionSpace().sumPendingBytes(),
                 base.fileBytes() + view.fileBytes(),
                 base.liveBytes() + view.liveBytes(),
                 base.relocatedBytes() + view.relocatedBytes(),

@@ -1,6 +1,8 @@
 package io.rangeview.storage.rocks;
 
 import io.rangeview.storage.StorageException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.Env;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -21,6 +23,7 @@ public final class CompactionSpace implements AutoCloseable {
     private static final double MAX_UNDELETED_FRACTION = 0.75;
 
     private final SstFileManager fileManager;
+    private final Map<RocksStore, Long> pendingBytesByStore = new ConcurrentHashMap<>();
     private volatile long availableBytes = UNREACHABLE_BYTES;
     private long exemptBytes;
 
@@ -47,6 +50,15 @@ public final class CompactionSpace implements AutoCloseable {
     synchronized void addExemptBytes(long byteCount) {
         exemptBytes += byteCount;
         updateLimit();
+    }
+
+    /** Returns RocksDB's estimate of what the compactions of all instances have yet to rewrite. */
+    public long sumPendingBytes() {
+        return pendingBytesByStore.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    void setPendingBytes(RocksStore store, long byteCount) {
+        pendingBytesByStore.compute(store, (_, _) -> byteCount == 0 ? null : byteCount);
     }
 
     SstFileManager getFileManager() {

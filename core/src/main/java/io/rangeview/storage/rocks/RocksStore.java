@@ -323,6 +323,9 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         tableFileBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
         diskBytes = tableFileBytes + use(() -> database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
         use(() -> {
+            options.getCompactionSpace()
+                    .setPendingBytes(
+                            this, database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"));
             packCollector.updateOptions(
                     database,
                     getHandle(Family.CHANGE_LOG),
@@ -340,6 +343,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             openHandles.forEach(RocksHandle::close);
             families.forEach(ColumnFamilyHandle::close);
             database.close();
+            options.getCompactionSpace().setPendingBytes(this, 0);
             closeOptions();
         } finally {
             usageLock.unlockWrite(stamp);

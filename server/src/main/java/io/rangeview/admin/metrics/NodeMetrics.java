@@ -20,6 +20,8 @@ import io.rangeview.schema.Table;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.view.subscriber.SegmentCounts;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -270,6 +272,10 @@ public record NodeMetrics(
                 "log_sync_duration_seconds", "Time to write and sync a frame of the log.", disk.logSyncs());
         metrics.addGauge(
                 "flush_limit_bytes_per_second", "The limit on flushes and compactions.", stores.flushBytesPerSecond());
+        metrics.addGauge(
+                "compaction_pending_bytes",
+                "Estimated bytes that compactions have yet to rewrite.",
+                stores.pendingCompactionBytes());
         metrics.addGauge("blob_bytes", "Size of the files of large cells.", stores.blobBytes());
         metrics.addGauge("blob_live_bytes", "Their part that was in use at the latest count.", stores.liveBlobBytes());
         metrics.addCounter(
@@ -319,6 +325,21 @@ public record NodeMetrics(
         metrics.addGauge(
                 "heap_used_bytes", "Java heap in use, garbage included.", runtime.totalMemory() - runtime.freeMemory());
         metrics.addGauge("heap_max_bytes", "The limit of the Java heap.", runtime.maxMemory());
+        // Each of G1's collectors reports only its pauses.
+        List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+        metrics.addCounter(
+                "gc_pauses",
+                "Pauses of all threads for garbage collection.",
+                collectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                        .sum());
+        metrics.addCounter(
+                "gc_pause_seconds",
+                "Time in those pauses.",
+                collectors.stream()
+                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / MILLIS_PER_SECOND);
         ProcessHandle.current()
                 .info()
                 .totalCpuDuration()

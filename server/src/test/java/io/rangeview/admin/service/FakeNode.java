@@ -265,7 +265,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
     public DiskStatistics getDiskStatistics() {
         return new DiskStatistics(
                 LatencyHistogram.EMPTY,
-                new StoreStatistics(0, 0, 0, 0, new CacheUsage(0, 0, 0), new CacheUsage(0, 0, 0)));
+                new StoreStatistics(0, 0, 0, 0, 0, new CacheUsage(0, 0, 0), new CacheUsage(0, 0, 0)));
     }
 
     @Override
