@@ -1,5 +1,6 @@
 package io.rangeview.runtime.netty;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>More threads than CPUs would only delay each other and the event loop. So the limit on active threads exceeds
  *       the CPU count only while they block: if a task has waited for {@link #STALL_NANOS} and a CPU has no runnable
  *       worker, the active threads double.
+ *   <li>A busy event loop gets one of the CPUs to itself, until a task misses its deadline.
  * </ul>
  *
  * <p>Invariant: while the queue holds a task, a dispatch or stall check is pending, or all threads are active, or a
@@ -67,7 +69,8 @@ final class ThreadWorkerPool implements WorkerPool {
     /** A stack, so that the thread with the warmest cache runs next. */
     private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
 
-    private int activeLimit;
+    private BooleanSupplier isLoopBusy = () -> false;
+private int activeLimit;
     private long averageTaskNanos;
     private boolean areCpusBusy;
     private boolean isDispatchPending;
@@ -122,7 +125,14 @@ final class ThreadWorkerPool implements WorkerPool {
         loop.execute(this::dispatchTasks);
     }
 
-    /** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
+    /** The pool calls {@code detector} on the event loop. */
+void setBusyLoopDetector(BooleanSupplier detector) {
+synchronized (lock) {
+isLoopBusy = detector;
+}
+}
+
+/** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
     boolean awaitTermination(Duration timeout) throws InterruptedException {
         List<Worker> startedWorkers;
         synchronized (lock) {
@@ -143,7 +153,10 @@ final class ThreadWorkerPool implements WorkerPool {
         synchronized (lock) {
             isDispatchPending = false;
             long neededCount = 1 + queue.size() * averageTaskNanos / WORK_NANOS_PER_THREAD;
-            activatedWorkers = activateWorkers(neededCount - getActiveCount());
+            if (activeLimit == cpuCount) {
+neededCount = Math.min(neededCount, countUsableCpus());
+}
+activatedWorkers = activateWorkers(neededCount - getActiveCount());
         }
         activatedWorkers.forEach(Worker::wakeThread);
     }
@@ -159,8 +172,8 @@ final class ThreadWorkerPool implements WorkerPool {
             isStallCheckPending = false;
             int neededCount = getActiveCount() == 0 ? 1 : 0;
             areCpusBusy = runnableCount == cpuCount;
-            if (areCpusBusy) {
-                activeLimit = Math.max(cpuCount, activeLimit - 1);
+            if (runnableCount >= countUsableCpus()) {
+activeLimit = Math.max(cpuCount, activeLimit - 1);
             } else if (!stalledWorkers.isEmpty()) {
                 neededCount = stalledWorkers.size();
                 activeLimit = Math.clamp(2L * neededCount, activeLimit, maxThreadCount);
@@ -202,7 +215,13 @@ final class ThreadWorkerPool implements WorkerPool {
         return activatedWorkers;
     }
 
-    private int getActiveCount() {
+    private int countUsableCpus() {
+QueuedTask nextTask = queue.peek();
+boolean isCpuReserved = cpuCount > 1 && isLoopBusy.getAsBoolean() && (nextTask == null || System.nanoTime() - nextTask.deadlineNanos() < STALL_NANOS);
+return isCpuReserved ? cpuCount - 1 : cpuCount;
+}
+
+private int getActiveCount() {
         return workers.size() - idleWorkers.size();
     }
 
