@@ -55,7 +55,8 @@ public final class DiskStallDetector {
     private final OperationTimer storeTaskTimer = new OperationTimer(STORE_STALL_SECONDS);
     private final List<FlushTimer> flushTimers = new ArrayList<>();
     private final PendingTasks storeTasks = new PendingTasks();
-    private boolean isWritingFile;
+    private boolean isStalled;
+private boolean isWritingFile;
     private long fileWriteCount;
 
     DiskStallDetector(RaftLog raftLog) {
@@ -82,7 +83,11 @@ public final class DiskStallDetector {
     }
 
     public boolean isStalled() {
-        return syncTimer.isStalled
+return isStalled;
+}
+
+private boolean isAnyTimerStalled() {
+return syncTimer.isStalled
                 || fileTimer.isStalled
                 || storeTaskTimer.isStalled
                 || flushTimers.stream().anyMatch(flush -> flush.timer().isStalled);
@@ -95,6 +100,7 @@ public final class DiskStallDetector {
         fileTimer.handleTick(isWritingFile, fileWriteCount);
         storeTaskTimer.handleTick(!storeTasks.isEmpty(), storeTasks.advanceGeneration());
         flushTimers.forEach(FlushTimer::handleTick);
+isStalled = isAnyTimerStalled();
         return wasStalled != isStalled();
     }
 }

@@ -115,7 +115,7 @@ public sealed interface Command {
             EncodedWrite write,
             @Nullable BitSet refusedViewRanges,
             long uncertaintySeconds) {
-        ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES + write.payload().length);
+        ByteWriter writer = new ByteWriter(MAX_HEADER_BYTES);
         int tag = uncertaintySeconds != 0
                 ? UNCERTAIN_WRITE_TAG
                 : refusedViewRanges != null ? RESTRICTED_WRITE_TAG : WRITE_TAG;
@@ -127,7 +127,8 @@ public sealed interface Command {
             writer.writeBytes(refusedViewRanges.toByteArray());
         }
         id.writeTo(writer);
-        return writer.writeEnum(write.kind()).writeRaw(write.payload()).toByteArray();
+        writer.writeEnum(write.kind());
+return new ByteWriter(writer.getLength() + write.payload().length).writeRaw(writer.getArray(), 0, writer.getLength()).writeRaw(write.payload()).finishArray();
     }
 
     static byte[] encodeFinishBatch(long leaderTimeMicros, long batchIndex) {

@@ -38,7 +38,11 @@ final class ChainMatches {
             return;
         }
         latestMatch = selectLater(latestMatch, match);
-        matchesByVoterId.merge(voterId, match, ChainMatches::selectLater);
+        if (matchesByVoterId.isEmpty() && membership.hasMajority(id -> id == nodeId || id == voterId)) {
+majorityMatch = match;
+return;
+}
+matchesByVoterId.merge(voterId, match, ChainMatches::selectLater);
         for (Match candidate : matchesByVoterId.values()) {
             if (candidate.index() > majorityMatch.index()
                     && membership.hasMajority(id -> hasMatched(id, candidate.index()))) {
