@@ -1,5 +1,7 @@
 package io.rangeview.runtime.netty;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.runtime.EventLoop;
@@ -72,4 +74,26 @@ class ThreadWorkerPoolTest {
         failStop.stopTasks();
         assertThat(pool.awaitTermination(Duration.ofSeconds(30))).isTrue();
     }
+
+@Test
+void usesTheCpuOfABusyLoopOnceATaskMissesItsDeadline() throws Exception {
+FailStop failStop = new FailStop(_ -> {});
+NettyEventLoop loop = new NettyEventLoop("test", SocketProvider.createPortable(), failStop);
+ThreadWorkerPool pool = new ThreadWorkerPool("test", 16, 2, ThreadPriority.FOREGROUND, loop, failStop);
+pool.setBusyLoopDetector(() -> true);
+AtomicBoolean hasSecondTaskRun = new AtomicBoolean();
+CompletableFuture<Void> firstTask = new CompletableFuture<>();
+
+pool.run(() -> {
+while (!hasSecondTaskRun.get()) {
+Thread.onSpinWait();
+}
+}, () -> firstTask.complete(null));
+pool.run(() -> hasSecondTaskRun.set(true), () -> {});
+
+assertThat(firstTask).succeedsWithin(Duration.ofSeconds(30));
+failStop.stopTasks();
+loop.startShutdown().await();
+assertThat(pool.awaitTermination(Duration.ofSeconds(20))).isTrue();
+}
 }
