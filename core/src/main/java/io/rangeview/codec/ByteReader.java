@@ -63,11 +63,11 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
-// Most values have one byte. Without the loop, this method is small enough to be inlined everywhere.
-return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarLong();
-}
+        // Most values have one byte. Without the loop, this method is small enough to be inlined everywhere.
+        return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarLong();
+    }
 
-private long readMultiByteVarLong() {
+    private long readMultiByteVarLong() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int nextByte = readByte();

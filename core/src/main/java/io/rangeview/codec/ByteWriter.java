@@ -70,10 +70,10 @@ public final class ByteWriter {
 
     /** Writes 1 to 10 bytes; a negative {@code value} takes 10. */
     public ByteWriter writeVarLong(long value) {
-return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeMultiByteVarLong(value);
-}
+        return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeMultiByteVarLong(value);
+    }
 
-private ByteWriter writeMultiByteVarLong(long value) {
+    private ByteWriter writeMultiByteVarLong(long value) {
         if (array.length - length < MAX_VAR_LONG_BYTES) {
             ensureCapacity(getVarLongSize(value));
         }

@@ -56,7 +56,7 @@ public final class DiskStallDetector {
     private final List<FlushTimer> flushTimers = new ArrayList<>();
     private final PendingTasks storeTasks = new PendingTasks();
     private boolean isStalled;
-private boolean isWritingFile;
+    private boolean isWritingFile;
     private long fileWriteCount;
 
     DiskStallDetector(RaftLog raftLog) {
@@ -83,11 +83,11 @@ private boolean isWritingFile;
     }
 
     public boolean isStalled() {
-return isStalled;
-}
+        return isStalled;
+    }
 
-private boolean isAnyTimerStalled() {
-return syncTimer.isStalled
+    private boolean isAnyTimerStalled() {
+        return syncTimer.isStalled
                 || fileTimer.isStalled
                 || storeTaskTimer.isStalled
                 || flushTimers.stream().anyMatch(flush -> flush.timer().isStalled);
@@ -100,7 +100,7 @@ return syncTimer.isStalled
         fileTimer.handleTick(isWritingFile, fileWriteCount);
         storeTaskTimer.handleTick(!storeTasks.isEmpty(), storeTasks.advanceGeneration());
         flushTimers.forEach(FlushTimer::handleTick);
-isStalled = isAnyTimerStalled();
+        isStalled = isAnyTimerStalled();
         return wasStalled != isStalled();
     }
 }

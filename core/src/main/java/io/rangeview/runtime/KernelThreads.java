@@ -2,13 +2,16 @@ package io.rangeview.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The threads of this process as Linux sees them, which include those of the JVM and of RocksDB. */
@@ -17,6 +20,12 @@ final class KernelThreads {
 
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
+
+    /** By {@code os.arch}; {@code sched_getattr} has the next number. glibc has functions for them only since 2.41. */
+    private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);
+
+    private static final long SCHED_ATTR_BYTES = 48;
+    private static final long SCHED_RUNTIME_OFFSET = 24;
 
     private KernelThreads() {}
 
@@ -36,6 +45,27 @@ final class KernelThreads {
             return (int) setScheduler.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call sched_setscheduler", failure);
+        }
+    }
+
+    /** Requests a time slice for the calling thread, and returns whether the call succeeded. Linux before 6.12 ignores the value. */
+    static boolean setTimeSlice(long sliceNanos) {
+        Long callNumber = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.arch"));
+        if (callNumber == null) {
+            return false;
+        }
+        MethodHandle syscall =
+                OperatingSystem.findFunction("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
+        long threadId = CURRENT_THREAD_ID;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+            if ((int) syscall.invokeExact(callNumber + 1, threadId, attributes, SCHED_ATTR_BYTES, 0L) != 0) {
+                return false;
+            }
+            attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+            return (int) syscall.invokeExact(callNumber.longValue(), threadId, attributes, 0L, 0L) == 0;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call sched_setattr", failure);
         }
     }
 

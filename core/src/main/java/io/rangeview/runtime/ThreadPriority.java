@@ -2,24 +2,30 @@ package io.rangeview.runtime;
 
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The scheduling priority of a thread, below that of the event loops and the log writer, which every request passes
- * several times. The JVM ignores {@link Thread#setPriority} on Linux. See journal/design/thread-priorities.md.
+ * The scheduling priority of a thread. The JVM ignores {@link Thread#setPriority} on Linux. See journal/design/thread-priorities.md.
+ *
+ * <p>The time slices are short, because a thread of any priority may finish its slice before a waking one gets the CPU.
  */
 public enum ThreadPriority {
+    /** The event loops and the log writer, which every request passes several times. */
+    HIGHEST(0, 100),
     /** Work that a request waits for. It weighs two fifths of an event loop. */
-    FOREGROUND(4),
+    FOREGROUND(4, 200),
 
     /** Flushes, compactions, builds and scrubs. It weighs a sixth of foreground work, so it never starves entirely. */
-    BACKGROUND(12);
+    BACKGROUND(12, 100);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
     private final int niceIncrement;
+    private final int sliceMicros;
 
-    ThreadPriority(int niceIncrement) {
+    ThreadPriority(int niceIncrement, int sliceMicros) {
+        this.sliceMicros = sliceMicros;
         this.niceIncrement = niceIncrement;
     }
 
@@ -32,8 +38,12 @@ public enum ThreadPriority {
         try {
             MethodHandle nice = OperatingSystem.findFunction("nice", ValueLayout.JAVA_INT);
             int niceValue = (int) nice.invokeExact(niceIncrement);
+            boolean isSliceSet = KernelThreads.setTimeSlice(TimeUnit.MICROSECONDS.toNanos(sliceMicros));
             LOGGER.debug(
-                    "Thread {} has the nice value {}", Thread.currentThread().getName(), niceValue);
+                    "Thread {} has the nice value {} and {} time slice",
+                    Thread.currentThread().getName(),
+                    niceValue,
+                    isSliceSet ? "a short" : "the default");
         } catch (Throwable failure) {
             LOGGER.warn("A worker thread keeps the default priority: {}", failure.toString());
         }

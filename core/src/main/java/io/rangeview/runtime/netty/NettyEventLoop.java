@@ -7,6 +7,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.runtime.WorkerPool;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,7 +37,12 @@ public final class NettyEventLoop implements EventLoop {
 
     public NettyEventLoop(String threadName, SocketProvider socketProvider, FailStop failStop) {
         ThreadFactory threadFactory = task -> {
-            Thread thread = new FastThreadLocalThread(task, threadName);
+            Thread thread = new FastThreadLocalThread(
+                    () -> {
+                        ThreadPriority.HIGHEST.applyToCurrentThread();
+                        task.run();
+                    },
+                    threadName);
             thread.setDaemon(true);
             return thread;
         };
@@ -105,11 +111,11 @@ public final class NettyEventLoop implements EventLoop {
     }
 
     /** See {@link TurnPacer#isLoopBusy}. Call it on the loop. */
-boolean isBusy() {
-return pacer.isLoopBusy();
-}
+    boolean isBusy() {
+        return pacer.isLoopBusy();
+    }
 
-/** Returns the loop on which to register this shard's channels. */
+    /** Returns the loop on which to register this shard's channels. */
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
     }

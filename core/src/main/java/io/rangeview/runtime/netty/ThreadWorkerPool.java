@@ -1,6 +1,5 @@
 package io.rangeview.runtime.netty;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,9 @@ final class ThreadWorkerPool implements WorkerPool {
     private static final long STALL_NANOS = MILLISECONDS.toNanos(1);
 
     private static final long BUSY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+
+    /** Workers that avoid the CPU of a busy loop do not wait for it, so their durations alone would understate the pressure. */
+    private static final double BUSY_LOOP_CPU_SHARE = 0.5;
 
     /** Limits the effect of one slow task on the average. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
@@ -69,8 +72,9 @@ final class ThreadWorkerPool implements WorkerPool {
     /** A stack, so that the thread with the warmest cache runs next. */
     private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
 
-    private BooleanSupplier isLoopBusy = () -> false;
-private int activeLimit;
+    private BooleanSupplier busyLoopDetector = () -> false;
+    private boolean isLoopBusy;
+    private int activeLimit;
     private long averageTaskNanos;
     private boolean areCpusBusy;
     private boolean isDispatchPending;
@@ -126,13 +130,13 @@ private int activeLimit;
     }
 
     /** The pool calls {@code detector} on the event loop. */
-void setBusyLoopDetector(BooleanSupplier detector) {
-synchronized (lock) {
-isLoopBusy = detector;
-}
-}
+    void setBusyLoopDetector(BooleanSupplier detector) {
+        synchronized (lock) {
+            busyLoopDetector = detector;
+        }
+    }
 
-/** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
+    /** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
     boolean awaitTermination(Duration timeout) throws InterruptedException {
         List<Worker> startedWorkers;
         synchronized (lock) {
@@ -152,11 +156,12 @@ isLoopBusy = detector;
         List<Worker> activatedWorkers;
         synchronized (lock) {
             isDispatchPending = false;
+            isLoopBusy = busyLoopDetector.getAsBoolean();
             long neededCount = 1 + queue.size() * averageTaskNanos / WORK_NANOS_PER_THREAD;
             if (activeLimit == cpuCount) {
-neededCount = Math.min(neededCount, countUsableCpus());
-}
-activatedWorkers = activateWorkers(neededCount - getActiveCount());
+                neededCount = Math.min(neededCount, countUsableCpus());
+            }
+            activatedWorkers = activateWorkers(neededCount - getActiveCount());
         }
         activatedWorkers.forEach(Worker::wakeThread);
     }
@@ -173,7 +178,7 @@ activatedWorkers = activateWorkers(neededCount - getActiveCount());
             int neededCount = getActiveCount() == 0 ? 1 : 0;
             areCpusBusy = runnableCount == cpuCount;
             if (runnableCount >= countUsableCpus()) {
-activeLimit = Math.max(cpuCount, activeLimit - 1);
+                activeLimit = Math.max(cpuCount, activeLimit - 1);
             } else if (!stalledWorkers.isEmpty()) {
                 neededCount = stalledWorkers.size();
                 activeLimit = Math.clamp(2L * neededCount, activeLimit, maxThreadCount);
@@ -216,12 +221,14 @@ activeLimit = Math.max(cpuCount, activeLimit - 1);
     }
 
     private int countUsableCpus() {
-QueuedTask nextTask = queue.peek();
-boolean isCpuReserved = cpuCount > 1 && isLoopBusy.getAsBoolean() && (nextTask == null || System.nanoTime() - nextTask.deadlineNanos() < STALL_NANOS);
-return isCpuReserved ? cpuCount - 1 : cpuCount;
-}
+        QueuedTask nextTask = queue.peek();
+        boolean isCpuReserved = cpuCount > 1
+                && isLoopBusy
+                && (nextTask == null || System.nanoTime() - nextTask.deadlineNanos() < STALL_NANOS);
+        return isCpuReserved ? cpuCount - 1 : cpuCount;
+    }
 
-private int getActiveCount() {
+    private int getActiveCount() {
         return workers.size() - idleWorkers.size();
     }
 
@@ -230,7 +237,8 @@ private int getActiveCount() {
         synchronized (lock) {
             if (previousTaskNanos > 0) {
                 averageTaskNanos += (Math.min(previousTaskNanos, MAX_SAMPLE_NANOS) - averageTaskNanos) / 16;
-                pressureMeter.recordTask(previousTaskNanos, System.nanoTime());
+                double availableCpuCount = cpuCount - (isLoopBusy ? BUSY_LOOP_CPU_SHARE : 0);
+                pressureMeter.recordTask((long) (previousTaskNanos / availableCpuCount * cpuCount), System.nanoTime());
             }
             QueuedTask task = getActiveCount() > activeLimit ? null : queue.poll();
             if (task == null) {

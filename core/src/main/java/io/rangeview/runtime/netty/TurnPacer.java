@@ -22,8 +22,8 @@ final class TurnPacer {
     private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
     private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
 
-/** The rate at which a loop takes about half of a CPU. */
-private static final double BUSY_MESSAGES_PER_SECOND = 90_000;
+    /** The rate at which a loop takes about half of a CPU. */
+    private static final double BUSY_MESSAGES_PER_SECOND = 90_000;
     /** The group messages and frames of an entry share their messages with other entries, the more so the longer the turns are. */
     private static final long MESSAGES_PER_ENTRY = 4;
 
@@ -36,7 +36,7 @@ private static final double BUSY_MESSAGES_PER_SECOND = 90_000;
     private long windowMessageCount;
     private long intervalNanos;
     private long turnStartNanos;
-private boolean isLoopBusy;
+    private boolean isLoopBusy;
 
     TurnPacer(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -66,7 +66,7 @@ private boolean isLoopBusy;
             double load = (messagesPerSecond * sizeFactor - UNPACED_MESSAGES_PER_SECOND)
                     / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
             isLoopBusy = messagesPerSecond >= BUSY_MESSAGES_PER_SECOND;
-double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
+            double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
             intervalNanos = (long) (fraction * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
             windowStartNanos = nowNanos;
             windowMessageCount = 0;
@@ -79,8 +79,8 @@ double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
         return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
     }
 
-/** Returns whether the loop needs a CPU of its own. */
-boolean isLoopBusy() {
-return isLoopBusy;
-}
+    /** Returns whether the loop needs a CPU of its own. */
+    boolean isLoopBusy() {
+        return isLoopBusy;
+    }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.storage.log;
 
+import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.StorageException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -45,6 +46,7 @@ final class LogWriterThread {
     }
 
     private void writeUntilStopped(SegmentedRaftLog log) {
+        ThreadPriority.HIGHEST.applyToCurrentThread();
         boolean isLastRound;
         do {
             wakeSignals.acquireUninterruptibly();

@@ -128,7 +128,10 @@ public sealed interface Command {
         }
         id.writeTo(writer);
         writer.writeEnum(write.kind());
-return new ByteWriter(writer.getLength() + write.payload().length).writeRaw(writer.getArray(), 0, writer.getLength()).writeRaw(write.payload()).finishArray();
+        return new ByteWriter(writer.getLength() + write.payload().length)
+                .writeRaw(writer.getArray(), 0, writer.getLength())
+                .writeRaw(write.payload())
+                .finishArray();
     }
 
     static byte[] encodeFinishBatch(long leaderTimeMicros, long batchIndex) {

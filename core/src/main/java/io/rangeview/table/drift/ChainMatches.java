@@ -39,10 +39,10 @@ final class ChainMatches {
         }
         latestMatch = selectLater(latestMatch, match);
         if (matchesByVoterId.isEmpty() && membership.hasMajority(id -> id == nodeId || id == voterId)) {
-majorityMatch = match;
-return;
-}
-matchesByVoterId.merge(voterId, match, ChainMatches::selectLater);
+            majorityMatch = match;
+            return;
+        }
+        matchesByVoterId.merge(voterId, match, ChainMatches::selectLater);
         for (Match candidate : matchesByVoterId.values()) {
             if (candidate.index() > majorityMatch.index()
                     && membership.hasMajority(id -> hasMatched(id, candidate.index()))) {

@@ -44,31 +44,35 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
             writer.writeVarLong(expiry.getFirstHiddenSeconds()).writeBytes(expiry.toBytes());
         }
         int index = 0;
-while (index < cells.size()) {
- Cell cell = cells.get(index++);
- if (!cell.isTombstone()) {
-  int endOffset = cell.payloadOffset() + cell.payloadLength();
-  while (index < cells.size() && isEncodedAt(cells.get(index), cell.array(), endOffset)) {
-   endOffset = cells.get(index).payloadOffset() + cells.get(index).payloadLength();
-   index++;
-  }
-  writer.writeVarLong(cell.columnId()).writeVarLong(computeCellHeader(cell));
-  writer.writeRaw(cell.array(), cell.payloadOffset(), endOffset - cell.payloadOffset());
- }
-}
-}
+        while (index < cells.size()) {
+            Cell cell = cells.get(index++);
+            if (!cell.isTombstone()) {
+                int endOffset = cell.payloadOffset() + cell.payloadLength();
+                while (index < cells.size() && isEncodedAt(cells.get(index), cell.array(), endOffset)) {
+                    endOffset =
+                            cells.get(index).payloadOffset() + cells.get(index).payloadLength();
+                    index++;
+                }
+                writer.writeVarLong(cell.columnId()).writeVarLong(computeCellHeader(cell));
+                writer.writeRaw(cell.array(), cell.payloadOffset(), endOffset - cell.payloadOffset());
+            }
+        }
+    }
 
-/** Returns true only if {@code record} has the encoding of {@code cell} at {@code offset}, so that one copy covers it and its predecessor. */
-@SuppressWarnings("ReferenceEquality") // Decoded cells share their record.
-private static boolean isEncodedAt(Cell cell, byte[] record, int offset) {
-return cell.array() == record && cell.payloadOffset() == offset + 2 && record[offset] == cell.columnId() && record[offset + 1] == computeCellHeader(cell);
-}
+    /** Returns true only if {@code record} has the encoding of {@code cell} at {@code offset}, so that one copy covers it and its predecessor. */
+    @SuppressWarnings("ReferenceEquality") // Decoded cells share their record.
+    private static boolean isEncodedAt(Cell cell, byte[] record, int offset) {
+        return cell.array() == record
+                && cell.payloadOffset() == offset + 2
+                && record[offset] == cell.columnId()
+                && record[offset + 1] == computeCellHeader(cell);
+    }
 
-private static long computeCellHeader(Cell cell) {
-return cell.payloadLength() * 2L + (cell.isLarge() || cell.isBaseReference() ? 1 : 0);
-}
+    private static long computeCellHeader(Cell cell) {
+        return cell.payloadLength() * 2L + (cell.isLarge() || cell.isBaseReference() ? 1 : 0);
+    }
 
-public static CellSection readFrom(ByteReader reader) {
+    public static CellSection readFrom(ByteReader reader) {
         int header = reader.readVarInt();
         RowExpiry expiry = readExpiry(header, reader);
         int cellCount = checkCellCount(header, reader);

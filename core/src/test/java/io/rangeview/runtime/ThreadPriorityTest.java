@@ -1,0 +1,36 @@
+package io.rangeview.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(
+        value = OS.LINUX,
+        architectures = {"amd64", "aarch64"})
+class ThreadPriorityTest {
+    private static final Path SCHEDULER_STATE = Path.of("/proc/thread-self/sched");
+
+    @Test
+    void setsAShortTimeSlice() throws Exception {
+        int[] kernelVersion = Arrays.stream(System.getProperty("os.version").split("\\D+"))
+                .limit(2)
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        assumeTrue(Arrays.compare(kernelVersion, new int[] {6, 12}) >= 0 && Files.exists(SCHEDULER_STATE));
+        FutureTask<String> state = new FutureTask<>(() -> {
+            ThreadPriority.FOREGROUND.applyToCurrentThread();
+            return Files.readString(SCHEDULER_STATE);
+        });
+
+        Thread.ofPlatform().start(state);
+
+        assertThat(state.get()).containsPattern("se\\.slice +: +200000\n");
+    }
+}
