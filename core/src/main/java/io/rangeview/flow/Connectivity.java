@@ -18,11 +18,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  * service, so that a fault of all links does not make all nodes refuse. Only the shard's event loop calls it.
  */
 public final class Connectivity {
-    /** A link that fails sooner after it has connected is flapping. */
-    static final long STABLE_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    /** A flapping link works once it has outlasted its previous connection by this much. */
-    static final long EXTRA_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** A link that fails sooner after it has connected is flapping, until it has lasted this long. */
+    static final long STABLE_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A saturated peer can be silent for less than this. */
     static final long MIN_DOWNTIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -132,7 +129,7 @@ public final class Connectivity {
         } else {
             long uptimeNanos = nowNanos - link.changeNanos;
             link.requiredUptimeNanos =
-                    link.followsOutage && uptimeNanos < STABLE_UPTIME_NANOS ? uptimeNanos + EXTRA_UPTIME_NANOS : 0;
+                    link.followsOutage && uptimeNanos < STABLE_UPTIME_NANOS ? STABLE_UPTIME_NANOS : 0;
         }
         link.changeNanos = nowNanos;
         if (!isReachable || !hasMajority) {

@@ -5,7 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 
 /**
- * A message on the HEALTH channel: an enum, eight bytes and a varint, in the order of the components.
+ * A message on the HEALTH channel: an enum, eight bytes and a varint, in the order of the components. Padding may follow.
  *
  * @param pingNanos the monotonic time of the node that sent the ping; 0 in a {@link Kind#SLOW_NOTICE}
  * @param delayNanos the sender's current delay, as {@link NodeHealth} defines it

@@ -1,5 +1,6 @@
 package io.rangeview.flow;
 
+import org.agrona.collections.LongHashSet;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
@@ -29,14 +30,18 @@ public final class NodeHealth {
     /** A backlog is sampled once a round, so a peer that reports none may have almost a round of it. */
     private static final long MIN_SLOW_BACKLOG_NANOS = SlownessDetector.MIN_SLOW_RATIO * ROUND_NANOS;
 
-    private final ShardRuntime runtime;
+    /** Exceeds the payload of an ordinary Ethernet frame. */
+private static final int PING_PADDING_BYTES = 2048;
+
+private final ShardRuntime runtime;
     private final Transport transport;
     private final SiteDistances distances;
     private final QueueProbe probe;
     private final LongSupplier applyBacklogNanos;
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
-    private boolean isProbeRunning;
+    private final LongHashSet lostPeerIds = new LongHashSet();
+private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
     private long answeredPingNanos;
@@ -62,6 +67,7 @@ public final class NodeHealth {
         this.answeredPingNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
         transport.setHandler(Channel.HEALTH, this::handleMessage);
+transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
     }
 
@@ -142,7 +148,20 @@ public final class NodeHealth {
         }
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
+    /** A padded ping makes a link that loses large packets fail again at once, so that {@link Connectivity} finds it flapping. */
+private void handleReachabilityChange(long peerId, boolean isReachable) {
+if (!isReachable) {
+lostPeerIds.add(peerId);
+} else if (lostPeerIds.remove(peerId)) {
+var ping = new HealthMessage(HealthMessage.Kind.PING, runtime.getNowNanos(), delayNanos);
+transport.send(peerId, Channel.HEALTH, writer -> {
+ping.writeTo(writer);
+writer.writeRaw(new byte[PING_PADDING_BYTES]);
+});
+}
+}
+
+private void handleMessage(long senderId, ByteReader reader) {
         HealthMessage message = HealthMessage.readFrom(reader);
         isAwaitingMessage = false;
         areAllPeersSilent = false;

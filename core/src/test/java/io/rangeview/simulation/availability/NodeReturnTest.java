@@ -1,5 +1,7 @@
 package io.rangeview.simulation.availability;
 
+import io.rangeview.transport.Channel;
+import java.util.ArrayList;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,6 +178,22 @@ final class NodeReturnTest {
     }
 
     @Test
+void testsALinkWithALargeMessageWhenItReturns() {
+List<Integer> messageSizes = new ArrayList<>();
+isolateMachine(Duration.ofSeconds(3));
+network.setFilter((_, _, channel, bytes) -> {
+if (channel == Channel.HEALTH) {
+messageSizes.add(bytes.length);
+}
+return false;
+});
+cluster.runFor(Duration.ofSeconds(2));
+
+assertThat(messageSizes).anyMatch(size -> size > 1_500);
+assertThat(messageSizes.getLast()).isLessThan(100);
+}
+
+@Test
     void servesAtOnceAfterAllLinksHaveFlapped() {
         for (int cycle = 0; cycle < 2; cycle++) {
             network.isolate(peer.getAddress());
