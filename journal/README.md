@@ -14,6 +14,7 @@ describes today's.
 - [The metadata group](design/metadata.md)
 - [Replica placement and moves](design/placement.md)
 - [Failover latency](design/failover.md)
+- [Planned events and grey failures](design/planned-events.md)
 - [Old disks](design/old-disk-detection.md)
 - [Forgotten votes](design/forgotten-votes.md)
 - [Five replicas](design/five-replicas.md)

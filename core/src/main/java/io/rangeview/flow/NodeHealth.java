@@ -1,6 +1,5 @@
 package io.rangeview.flow;
 
-import org.agrona.collections.LongHashSet;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +31,9 @@ public final class NodeHealth {
     private static final long MIN_SLOW_BACKLOG_NANOS = SlownessDetector.MIN_SLOW_RATIO * ROUND_NANOS;
 
     /** Exceeds the payload of an ordinary Ethernet frame. */
-private static final int PING_PADDING_BYTES = 2048;
+    private static final int PING_PADDING_BYTES = 2048;
 
-private final ShardRuntime runtime;
+    private final ShardRuntime runtime;
     private final Transport transport;
     private final SiteDistances distances;
     private final QueueProbe probe;
@@ -41,7 +41,7 @@ private final ShardRuntime runtime;
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
     private final LongHashSet lostPeerIds = new LongHashSet();
-private boolean isProbeRunning;
+    private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
     private long answeredPingNanos;
@@ -67,7 +67,7 @@ private boolean isProbeRunning;
         this.answeredPingNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
         transport.setHandler(Channel.HEALTH, this::handleMessage);
-transport.addPeerListener(this::handleReachabilityChange);
+        transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
     }
 
@@ -149,19 +149,19 @@ transport.addPeerListener(this::handleReachabilityChange);
     }
 
     /** A padded ping makes a link that loses large packets fail again at once, so that {@link Connectivity} finds it flapping. */
-private void handleReachabilityChange(long peerId, boolean isReachable) {
-if (!isReachable) {
-lostPeerIds.add(peerId);
-} else if (lostPeerIds.remove(peerId)) {
-var ping = new HealthMessage(HealthMessage.Kind.PING, runtime.getNowNanos(), delayNanos);
-transport.send(peerId, Channel.HEALTH, writer -> {
-ping.writeTo(writer);
-writer.writeRaw(new byte[PING_PADDING_BYTES]);
-});
-}
-}
+    private void handleReachabilityChange(long peerId, boolean isReachable) {
+        if (!isReachable) {
+            lostPeerIds.add(peerId);
+        } else if (lostPeerIds.remove(peerId)) {
+            var ping = new HealthMessage(HealthMessage.Kind.PING, runtime.getNowNanos(), delayNanos);
+            transport.send(peerId, Channel.HEALTH, writer -> {
+                ping.writeTo(writer);
+                writer.writeRaw(new byte[PING_PADDING_BYTES]);
+            });
+        }
+    }
 
-private void handleMessage(long senderId, ByteReader reader) {
+    private void handleMessage(long senderId, ByteReader reader) {
         HealthMessage message = HealthMessage.readFrom(reader);
         isAwaitingMessage = false;
         areAllPeersSilent = false;

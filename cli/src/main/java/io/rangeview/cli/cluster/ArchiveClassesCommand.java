@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "archive-classes",
@@ -39,6 +40,12 @@ public final class ArchiveClassesCommand extends BaseCommand {
             "INSERT INTO ks.base (id, name) VALUES (1, 'a')",
             "UPDATE ks.base SET name = 'b' WHERE id = 1",
             "SELECT * FROM ks.base WHERE id = 1");
+
+    @Option(
+            names = "--train",
+            description =
+                    "Also write an AOT cache with method profiles, so that nodes reach their speed sooner. Runs three temporary nodes under load for about a minute, in 4 GiB of memory.")
+    boolean isTrainingEnabled;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -61,6 +68,12 @@ public final class ArchiveClassesCommand extends BaseCommand {
             Files.deleteIfExists(recordedClientFile);
         }
         getOutput().println("Wrote " + archiveFile + " and " + ClassArchive.getClientFile() + ".");
+        // A JVM would ignore the cache of an earlier JDK, and use no archive in its place.
+        Files.deleteIfExists(ClassArchive.getAotCacheFile());
+        if (isTrainingEnabled) {
+            AotTraining.writeCache();
+            getOutput().println("Wrote " + ClassArchive.getAotCacheFile() + ".");
+        }
         return ExitCode.OK;
     }
 

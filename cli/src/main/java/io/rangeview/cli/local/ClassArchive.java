@@ -27,6 +27,11 @@ public final class ClassArchive {
         return Path.of(firstEntry).toAbsolutePath().resolveSibling(FILE_NAME);
     }
 
+    /** Returns the AOT cache, which also has method profiles, and takes precedence if it exists. */
+    public static Path getAotCacheFile() {
+        return getFile().resolveSibling("node.aot");
+    }
+
     /** Returns the option that makes a JVM write its classes to {@code file} when it exits. */
     public static String getRecordingOption(Path file) {
         return "-XX:ArchiveClassesAtExit=" + file;
@@ -49,6 +54,9 @@ public final class ClassArchive {
     static List<String> getJvmOptions(List<String> extraJvmOptions) {
         boolean hasConflict = extraJvmOptions.stream()
                 .anyMatch(option -> CONFLICTING_OPTION_PREFIXES.stream().anyMatch(option::startsWith));
+        if (!hasConflict && Files.isReadable(getAotCacheFile())) {
+            return List.of("-XX:AOTCache=" + getAotCacheFile());
+        }
         if (hasConflict || !Files.isReadable(getFile())) {
             return List.of();
         }

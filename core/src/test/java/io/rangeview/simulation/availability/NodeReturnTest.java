@@ -1,7 +1,5 @@
 package io.rangeview.simulation.availability;
 
-import io.rangeview.transport.Channel;
-import java.util.ArrayList;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +11,10 @@ import io.rangeview.request.RequestException;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.transport.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,22 +178,22 @@ final class NodeReturnTest {
     }
 
     @Test
-void testsALinkWithALargeMessageWhenItReturns() {
-List<Integer> messageSizes = new ArrayList<>();
-isolateMachine(Duration.ofSeconds(3));
-network.setFilter((_, _, channel, bytes) -> {
-if (channel == Channel.HEALTH) {
-messageSizes.add(bytes.length);
-}
-return false;
-});
-cluster.runFor(Duration.ofSeconds(2));
+    void testsALinkWithALargeMessageWhenItReturns() {
+        List<Integer> messageSizes = new ArrayList<>();
+        isolateMachine(Duration.ofSeconds(3));
+        network.setFilter((_, _, channel, bytes) -> {
+            if (channel == Channel.HEALTH) {
+                messageSizes.add(bytes.length);
+            }
+            return false;
+        });
+        cluster.runFor(Duration.ofSeconds(2));
 
-assertThat(messageSizes).anyMatch(size -> size > 1_500);
-assertThat(messageSizes.getLast()).isLessThan(100);
-}
+        assertThat(messageSizes).anyMatch(size -> size > 1_500);
+        assertThat(messageSizes.getLast()).isLessThan(100);
+    }
 
-@Test
+    @Test
     void servesAtOnceAfterAllLinksHaveFlapped() {
         for (int cycle = 0; cycle < 2; cycle++) {
             network.isolate(peer.getAddress());

@@ -1,0 +1,85 @@
+# Planned events and grey failures
+
+## Problem
+
+A restart, a resize or a maintenance job should fail no request, and keep the write p99 within 50 ms, at 60% of the rate that the cluster holds within the service limits.
+
+`rangeview drill events` measures that. All runs here have three nodes of `1g` with **one core each**, 50,000 `projected` rows and data in memory. Other work on the host changed the
+peak between 32,000 and 13,000 writes/s, so runs are not comparable with each other. Each is a single run.
+
+The first run, at 11,310 writes/s (35% of its peak):
+
+| Event | Write p99 (ms) | Failed requests |
+| --- | --- | --- |
+| None | 19 | 0 |
+| Rolling restart | 904 | **135,791** |
+| A node returns after 15 s, twice | 240; 69 | 7; 26 |
+| Build, repair, backup, restore | 164; 106; 92; 95 | 0 |
+| Add, remove | 47; 335 | 0 |
+
+## Restarts
+
+A restarted node's optimizing compiler needs about 30 CPU seconds. The first restart of a round did little harm. But the cluster was healthy after 20 s, the next node stopped, and the cold one was then
+in every majority. The other failures were writes on connections that a stopping node closed.
+
+| Option | Result |
+| --- | --- |
+| **The cluster is unhealthy until the compiler is quiet; leaderships and clients come gradually** (`ServiceRamp`) | With the next row, no failure and a p99 of 34 ms. A restart takes about 70 s on one core |
+| **Peers announce a stopping node to Java drivers as removed** (`StopNotices`) | No closed connection, against 7 to 29 for each stop. A stop takes about 2 s |
+| The optimizing compiler at nice 12, the first tier unchanged | Worse. Unoptimized code filled the cores, the compiler starved, and the cluster held 1,282 writes/s, against 6,214 in the next run |
+| Synthetic requests before the CQL port opens | Not built. They need a second implementation behind the hot interfaces, whose profiles real traffic would invalidate |
+| Errors for unused stream ids just before the close | Not built. The driver can still write between those and the end of the stream |
+
+An earlier entry [rejected the removal](java-driver-retries.md), because a driver that misses the later event never returns. In driver 4.19.4 it cannot miss it: a lost control connection, and an `UP` event for an unknown node, both
+reload all nodes. What remains is a driver that knows no live node, so at most half of a site is announced, and no node announces itself.
+
+The share of leaderships is a percentage in the node's load report. Each leader compares it with a hash of the range, so the ramp needs no state on the peers, and takes as long with 3 of them as with 300.
+
+## The AOT cache
+
+[Footprint](footprint.md#start) had compared only start times. A cache that is trained under load also has method profiles. Writes/s of a new cluster in a closed loop, for each 5 s:
+
+| | 5 s | 10 s | 15 s | 20 s | 25 s |
+| --- | --- | --- | --- | --- | --- |
+| Class archive | 4,675 | 6,751 | 8,029 | 10,336 | 10,736 |
+| **AOT cache, trained for 30 s on the same workload** | 8,336 | 11,589 | 11,708 | 12,443 | 13,471 |
+| Class archive, no traps and less inlining | 6,668 | 10,019 | 14,776 | 16,116 | 19,683 |
+
+Training takes a minute, so `archive-classes --train` is a step of the installation, and a checkout does not run it. The options of the last row [cost every write CPU time](maintenance-bursts.md#reproduced-on-36-nodes), and stay off.
+
+## Elections and schema entries behind requests
+
+Traced in `SaturatedNodeTest`, in simulated time.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| After a silent death, 250 waiting writes were resent just as the election began. Its last round trip took 380 ms | New writes wait while one searches for the leader | 174 failed writes became 152 |
+| | So do those whose node has become unreachable (`HeldWrites`) | None, in 100 seeds |
+| A build or restore proposed the schema in 512 ranges at once | Entries that no client awaits are paced by the loop's delay | 19 and 12 failed writes in the first 20 s became none. In two of three seeds, one write still times out 22 s into the restore |
+
+A fixed window of four schema entries passed too, but would make a schema change take seconds across sites.
+
+Reasoned, and not measured by themselves: new maintenance starts at the minimum rate; moves whose source still serves have no deadline, and so the minimum rate of scans; a view read tries a returning replica last.
+That last change did not end the failed view reads of saturated nodes around a partition: 0, 4 and 3 of 400 remain.
+
+A backup read the schema before it drained the logged batches, so any schema change in those seconds discarded the cut. The next attempt then began with the shortest timeouts again, and needed four more to get as far. It now reads the schema
+after the drain, and keeps its timeouts.
+
+## Grey failures
+
+Nine nodes, and a client that picks coordinators at random and retries `Unavailable` once. Failed writes, in the order of the changes:
+
+| Fault | 0.3.0 | Change | After |
+| --- | --- | --- | --- |
+| Paused for 5 s of every 10 | 2.1% | New connections wait for 1.5 times the pause | 0.7%, all in the first pause |
+| Cut off for 5 s of every 10 | 1.2% | Refuse at once without a majority | 0.9%: writes sent in the 1.1 s before that have an unknown outcome |
+| | | Send no write while all peers are silent | 0.3% |
+| A rack is cut off | 9.5% | Refuse at once | **9.0%**: the retry often goes to the same rack |
+| | | Such nodes also close the connection after a refusal | 0.2% |
+| A node loses packets over 1,500 bytes | 8% | A link that failed within 3 s counts only after 3 s | 1.6% |
+| | | It must outlast its previous connection | 1.5%. A node that refuses sends only small packets, so its links last. Not kept |
+| | | A padded ping on each returning link | 0.4% |
+
+The known drivers retry on a replica in another rack, and closing would fail their requests in transit. So only other clients lose their connection.
+
+Every rule that declines work holds only while the peers are in full service. Otherwise two short failures of a switch, or a pause of all nodes, would make all nodes refuse together.
