@@ -20,6 +20,7 @@ describes today's.
 - [Five replicas](design/five-replicas.md)
 - [Witnesses](design/witnesses.md)
 - [Three sites](design/sites.md)
+- [Rolling upgrades](design/rolling-upgrades.md)
 - [A restart beside a death](design/restart-beside-a-death.md)
 - [Leadership follows health](design/leadership-by-health.md)
 - [Cluster time](design/cluster-time.md)
@@ -57,6 +58,7 @@ describes today's.
 - [Logged batches and conditional writes](design/logged-batches.md)
 - [Concurrent logged batches left half of each](design/concurrent-logged-batches.md)
 - [Logged batches as transactions](design/transactions.md)
+- [Counters](design/counters.md)
 - [Expiry, multi-cell columns and dropped columns](design/expiry-and-multi-cell-columns.md)
 - [Schema changes that a node misses, and view functions that change](design/schema-changes.md)
 - [Reading base rows beyond memory](design/base-reads.md)
