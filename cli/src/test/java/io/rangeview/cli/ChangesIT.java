@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -55,6 +56,26 @@ class ChangesIT {
                         "update {id:1,stop:2} {id:1,stop:2,status:new,tags:null} {id:1,stop:2,status:new,tags:[7]}",
                         "delete {id:1,stop:2} {id:1,stop:2,status:new,tags:[7]} null");
         assertThat(readChanges("stops")).isEmpty();
+    }
+
+    @Test
+    void escapesTextAndPrintsAnUnchangedLargeValue() throws Exception {
+        session.execute("CREATE TABLE k.notes (id int PRIMARY KEY, \"a\"\"b\" text, photo blob) WITH cdc = true");
+        session.execute("UPDATE k.notes SET photo = ? WHERE id = 1", ByteBuffer.allocate(2000));
+        session.execute("UPDATE k.notes SET \"a\"\"b\" = ? WHERE id = 1", "\"Tromsø\"\n\\");
+        session.execute("DELETE FROM k.notes WHERE id = 1");
+
+        JsonNode newRow = new ObjectMapper()
+                .readTree(runChanges("notes")
+                        .assertSuccess()
+                        .output()
+                        .lines()
+                        .toList()
+                        .get(1))
+                .get("new");
+
+        assertThat(newRow.get("a\"b").asText()).isEqualTo("\"Tromsø\"\n\\");
+        assertThat(newRow.get("photo").asText()).isEqualTo("0x" + "00".repeat(2000));
     }
 
     @Test

@@ -1,72 +1,112 @@
 package io.rangeview.cli.changes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.rangeview.cli.value.ValueFormatter;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.Map;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Writes changes as JSON Lines, with values as in an export. */
+/** Writes changes as JSON Lines, with values as in an export. A value that the old and the new row share is formatted once. */
 final class ChangeWriter {
-    private final ValueFormatter formatter = new ValueFormatter();
-    private final JsonGenerator generator;
+    private static final int DRAIN_BYTES = 32 << 10;
+
+    private final OutputStream output;
+    private final JsonBuffer buffer = new JsonBuffer();
+    private final Map<String, byte[]> fieldPrefixesByName = new HashMap<>();
+
+    /** The offset in {@link #buffer} of each field of the current change's old row, and of the end of the last. */
+    private final IntArrayList oldFieldOffsets = new IntArrayList();
 
     ChangeWriter(OutputStream output) throws IOException {
-        generator = new JsonFactory().createGenerator(output).setRootValueSeparator(null);
+        this.output = output;
     }
 
     /** Returns once the output stream has all of {@code changes}. */
     void writeChanges(List<Change> changes) throws IOException {
         for (Change change : changes) {
             writeChange(change);
+            if (buffer.getLength() >= DRAIN_BYTES) {
+                buffer.drainTo(output);
+            }
         }
-        generator.flush();
+        buffer.drainTo(output);
     }
 
     private void writeChange(Change change) throws IOException {
-        generator.writeStartObject();
-        generator.writeStringField("operation", change.getOperation().getText());
-        generator.writeStringField("time", Objects.toString(change.getTime(), null));
-        Long batchId = change.getBatchId();
-        if (batchId != null) {
+        Instant time = change.getTime();
+        buffer.appendRaw("{\"operation\":\"").appendRaw(change.getOperation().getText());
+        buffer.appendRaw("\",\"time\":").appendRaw(time == null ? "null" : "\"" + time + '"');
+        if (change.getBatchId() != null) {
             // Many JSON parsers would round a number of 64 bits.
-            generator.writeStringField("batch_id", batchId.toString());
+            buffer.appendRaw(",\"batch_id\":\"" + change.getBatchId() + '"');
         }
         boolean hasKey = change.getOperation() != Change.Operation.TRUNCATE;
-        writeRow("key", change, hasKey ? change.getLayout().getKeyColumns() : null, ChangeColumn::getOldIndex);
-        writeRow("old", change, change.hasOldRow() ? change.getRowColumns() : null, ChangeColumn::getOldIndex);
-        writeRow("new", change, change.hasNewRow() ? change.getRowColumns() : null, ChangeColumn::getNewIndex);
-        Set<String> omittedNames = change.getOmittedColumnNames();
-        if (!omittedNames.isEmpty()) {
-            generator.writeFieldName("omitted");
-            generator.writeArray(omittedNames.toArray(String[]::new), 0, omittedNames.size());
+        writeOldRow(",\"key\":", change.getRow(), hasKey ? change.getLayout().getKeyColumns() : List.of());
+        writeOldRow(",\"old\":", change.getRow(), change.hasOldRow() ? change.getRowColumns() : List.of());
+        writeNewRow(change.getRow(), change.hasNewRow() ? change.getRowColumns() : List.of());
+        if (!change.getOmittedColumnNames().isEmpty()) {
+            int index = change.getRow().firstIndexOf("omitted");
+            buffer.appendRaw(",\"omitted\":")
+                    .appendValue(
+                            getValue(change.getRow(), index), change.getRow().getType(index));
         }
-        generator.writeEndObject();
-        generator.writeRaw('\n');
+        buffer.appendRaw("}\n");
     }
 
-    private void writeRow(
-            String fieldName, Change change, @Nullable List<ChangeColumn> columns, ToIntFunction<ChangeColumn> indexes)
-            throws IOException {
-        if (columns == null) {
-            generator.writeNullField(fieldName);
-            return;
+    /** Writes null without {@code columns}, as does {@link #writeNewRow}. */
+    private void writeOldRow(String prefix, Row row, List<ChangeColumn> columns) throws IOException {
+        buffer.appendRaw(prefix);
+        oldFieldOffsets.clear();
+        oldFieldOffsets.addInt(buffer.getLength());
+        for (int index = 0; index < columns.size(); index++) {
+            writeField(
+                    index == 0,
+                    columns.get(index),
+                    getValue(row, columns.get(index).getOldIndex()));
+            oldFieldOffsets.addInt(buffer.getLength());
         }
-        generator.writeObjectFieldStart(fieldName);
-        for (ChangeColumn column : columns) {
-            ByteBuffer value = change.getRow().getBytesUnsafe(indexes.applyAsInt(column));
-            generator.writeFieldName(column.getName());
-            formatter.writeJson(value == null ? null : ByteUtils.getArray(value), column.getType(), generator);
+        buffer.appendRaw(columns.isEmpty() ? "null" : "}");
+    }
+
+    private void writeNewRow(Row row, List<ChangeColumn> columns) throws IOException {
+        buffer.appendRaw(",\"new\":");
+        boolean hasOldRow = oldFieldOffsets.size() > columns.size();
+        for (int index = 0; index < columns.size(); index++) {
+            ChangeColumn column = columns.get(index);
+            byte[] value = getValue(row, column.getNewIndex());
+            if (hasOldRow && Arrays.equals(value, getValue(row, column.getOldIndex()))) {
+                buffer.repeatBytes(oldFieldOffsets.getInt(index), oldFieldOffsets.getInt(index + 1));
+            } else {
+                writeField(index == 0, column, value);
+            }
         }
-        generator.writeEndObject();
+        buffer.appendRaw(columns.isEmpty() ? "null" : "}");
+    }
+
+    private void writeField(boolean isFirst, ChangeColumn column, byte @Nullable [] value) throws IOException {
+        buffer.write(isFirst ? '{' : ',');
+        buffer.write(fieldPrefixesByName.computeIfAbsent(column.getName(), ChangeWriter::encodeFieldPrefix));
+        buffer.appendValue(value, column.getType());
+    }
+
+    private static byte[] encodeFieldPrefix(String name) {
+        return ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + "\":").getBytes(UTF_8);
+    }
+
+    private static byte @Nullable [] getValue(Row row, int index) {
+        ByteBuffer value = row.getBytesUnsafe(index);
+        return value == null ? null : ByteUtils.getArray(value);
     }
 }

@@ -9,7 +9,6 @@ import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
 import io.rangeview.client.stream.StreamPosition;
-import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -32,7 +31,6 @@ public final class ChangesCommand extends BaseCommand {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
-    private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
 
     @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
     QualifiedName tableName;
@@ -114,8 +112,7 @@ public final class ChangesCommand extends BaseCommand {
     private void printChanges(ChangeConsumer consumer, @Nullable CursorFile cursorFile)
             throws IOException, InterruptedException {
         // System.out would hide a closed pipe or a full disk.
-        ChangeWriter writer = new ChangeWriter(
-                new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES));
+        ChangeWriter writer = new ChangeWriter(new FileOutputStream(FileDescriptor.out));
         boolean hasUnsavedChanges = false;
         DriverException readFailure = null;
         try {

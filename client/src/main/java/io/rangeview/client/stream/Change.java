@@ -3,6 +3,7 @@ package io.rangeview.client.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -51,7 +52,7 @@ public final class Change {
 
     /** Returns the cluster time of the change. It is null only for a truncation whose records are no longer retained. */
     public @Nullable Instant getTime() {
-        return row.getInstant(ResultColumns.TIME);
+        return row.get(ResultColumns.TIME, TypeCodecs.TIMESTAMP);
     }
 
     /** Returns the number that all changes of one logged batch of several partitions share, or null. */

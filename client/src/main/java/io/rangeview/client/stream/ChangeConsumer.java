@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  * truncation. So the changes before it are exactly those that it has removed.
  */
 public final class ChangeConsumer {
-    /** Each holds a page of about 1 MiB. */
-    private static final int MAX_PENDING_READS = 32;
+    private static final int MAX_PENDING_WEIGHT = 32;
+
+    /** The weight of a read that follows a full page; any other has 1. More pages of 1 MiB would only outlive garbage collections. */
+    private static final int FULL_PAGE_WEIGHT = 8;
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -43,13 +48,14 @@ public final class ChangeConsumer {
 
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private long generation;
-    private int pendingReadCount;
+    private int pendingWeight;
 
     private static final class RangeReader {
         private String cursor;
         private long nextReadNanos = System.nanoTime();
         private @Nullable Long firstFailureNanos;
         private boolean hasReachedEnd;
+        private int readWeight = 1;
 
         /** The next row if it has a later generation. The range then waits for the others. */
         private @Nullable Row blockedRow;
@@ -92,7 +98,7 @@ public final class ChangeConsumer {
             long waitNanos = Math.min(startDueReads(), deadlineNanos - System.nanoTime());
             Answer answer = answers.poll(waitNanos, TimeUnit.NANOSECONDS);
             if (answer != null) {
-                pendingReadCount--;
+                pendingWeight -= answer.range.readWeight;
                 handleAnswer(answer, changes);
             }
         } while (changes.isEmpty() && deadlineNanos - System.nanoTime() > 0);
@@ -113,7 +119,7 @@ public final class ChangeConsumer {
     /** Returns the time until the next read can start without another answer. */
     private long startDueReads() {
         long nowNanos = System.nanoTime();
-        while (pendingReadCount < MAX_PENDING_READS && !scheduledRanges.isEmpty()) {
+        while (pendingWeight < MAX_PENDING_WEIGHT && !scheduledRanges.isEmpty()) {
             RangeReader range = scheduledRanges.element();
             if (range.nextReadNanos - nowNanos > 0) {
                 return range.nextReadNanos - nowNanos;
@@ -122,7 +128,7 @@ public final class ChangeConsumer {
                     pageReader.apply(range.cursor).toCompletableFuture();
             scheduledRanges.remove();
             range.nextReadNanos = nowNanos + POLL_INTERVAL_NANOS;
-            pendingReadCount++;
+            pendingWeight += range.readWeight;
             page.whenComplete((result, failure) -> answers.add(new Answer(range, page)));
         }
         return Long.MAX_VALUE;
@@ -140,7 +146,7 @@ public final class ChangeConsumer {
         }
         if (range.blockedRow == null) {
             scheduledRanges.add(range);
-        } else if (pendingReadCount == 0 && scheduledRanges.isEmpty()) {
+        } else if (pendingWeight == 0 && scheduledRanges.isEmpty()) {
             changes.add(passTruncation());
         }
     }
@@ -152,10 +158,11 @@ public final class ChangeConsumer {
                 range.blockedRow = row;
                 return;
             }
-            String operationText = requireNonNull(row.getString(ResultColumns.OPERATION));
+            String operationText = getAscii(row, ResultColumns.OPERATION);
             if (operationText.equals("end")) {
                 range.cursor = getCursor(row);
                 range.hasReachedEnd = true;
+                range.readWeight = 1;
                 return;
             }
             layout = layout == null ? new ChangeLayout(page.getColumnDefinitions()) : layout;
@@ -168,6 +175,7 @@ public final class ChangeConsumer {
             }
         }
         range.nextReadNanos = System.nanoTime();
+        range.readWeight = FULL_PAGE_WEIGHT;
     }
 
     /**
@@ -198,10 +206,15 @@ public final class ChangeConsumer {
     }
 
     private static String getCursor(Row row) {
-        return requireNonNull(row.getString(ResultColumns.CURSOR));
+        return getAscii(row, ResultColumns.CURSOR);
+    }
+
+    /** Bypasses the driver's codecs, whose lookup and decoder cost more than the rest of a change. */
+    private static String getAscii(Row row, int index) {
+        return new String(ByteUtils.getArray(requireNonNull(row.getBytesUnsafe(index))), StandardCharsets.US_ASCII);
     }
 
     private static long getGeneration(Row row) {
-        return row.getLong(ResultColumns.GENERATION);
+        return requireNonNull(row.get(ResultColumns.GENERATION, TypeCodecs.BIGINT));
     }
 }

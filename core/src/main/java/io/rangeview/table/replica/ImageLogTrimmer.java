@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 public final class ImageLogTrimmer {
     public static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Remains on a full disk, so that a consumer that keeps up loses nothing. */
+    private static final long MIN_BYTES = 16 << 20;
+
     private final ShardRuntime runtime;
     private final DiskReservations disk;
     private final Counters counters;
@@ -47,7 +50,7 @@ public final class ImageLogTrimmer {
         long availableBytes = disk.getAvailableBytes(DiskPriority.BULK) / runtime.shardCount();
         long maxLogBytes = computeMaxLogBytes(
                 sizes.stream().mapToLong(LogSize::unexpiredBytes).sorted().toArray(),
-                Math.clamp(getRetainedBytes() / 2 + availableBytes / 2, 0, maxBytes));
+                Math.clamp(getRetainedBytes() / 2 + availableBytes / 2, Math.min(MIN_BYTES, maxBytes), maxBytes));
         List<LogSize> newSizes = new ArrayList<>();
         for (BaseReplica replica : replicas) {
             if (!replica.getSchema().listImageLogIds().isEmpty()) {

@@ -81,7 +81,7 @@ final class ClusterSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"OPERATIONS", "CRASHES", "DRIFT", "MIXED"})
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "DRIFT", "MIXED", "FULL_DISKS"})
     void rebuildsTheTableFromItsChangeStream(Scenario scenario) {
         ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.STREAM, scenario.ordinal());
 
