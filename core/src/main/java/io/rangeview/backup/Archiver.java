@@ -35,7 +35,7 @@ final class Archiver {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long BACKUP_INTERVAL_MICROS = TimeUnit.DAYS.toMicros(1);
-    private static final long FAILED_BACKUP_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long MIN_BACKUP_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     /** Covers the differences between the leaders' clocks, and entries that commit late. */
     private static final long TRIM_DELAY_MICROS = TimeUnit.SECONDS.toMicros(60);
@@ -208,9 +208,8 @@ final class Archiver {
         }
         Job lastJob = jobs.isEmpty() ? null : jobs.getLast();
         if (lastJob != null
-                && !backupNames.contains(getBackupName(lastJob))
                 && Math.abs(nowMicros - TimeUnit.MILLISECONDS.toMicros(lastJob.endedAtMillis()))
-                        < FAILED_BACKUP_DELAY_MICROS) {
+                        < MIN_BACKUP_INTERVAL_MICROS) {
             if (series == null && lastJob.failure() != null) {
                 recordProblem("it needs a backup, and job " + lastJob.id() + " has failed: " + lastJob.failure());
             }

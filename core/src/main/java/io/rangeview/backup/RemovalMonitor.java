@@ -10,6 +10,7 @@ import io.rangeview.schema.Removals;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.Store;
 import io.rangeview.storage.space.DiskLevel;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
@@ -183,12 +184,13 @@ public final class RemovalMonitor {
         if (!tables.stream().map(Table::id).allMatch(retainedBytesByTableId::containsKey)) {
             environment.baseStore().flush(); // The estimate omits the write buffer.
         }
-        return tables.stream()
-                .collect(Collectors.toUnmodifiableMap(
-                        Table::id,
-                        table -> environment
-                                .baseStore()
-                                .estimateRowBytes(
-                                        RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE))));
+        return tables.stream().collect(Collectors.toUnmodifiableMap(Table::id, this::estimateBytes));
+    }
+
+    private long estimateBytes(Table table) {
+        Store store = environment.baseStore();
+        return Math.min(
+                store.getDiskBytes(),
+                store.estimateRowBytes(RowKeys.getTokenKeyRange(table.id(), Long.MIN_VALUE, Long.MAX_VALUE)));
     }
 }

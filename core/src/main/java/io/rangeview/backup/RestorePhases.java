@@ -46,7 +46,8 @@ record RestorePhases(Driver driver) {
     private CompletableFuture<Boolean> verifyRanges(RestoreSource source, RestorePlan plan) {
         if (!source.cuts().isEmpty() && !driver.job().specification().isDryRun()) {
             // The request could not be checked against the schema of its time.
-            plan.checkConflicts(driver.getMetadata().schema());
+            Schema schema = driver.getMetadata().schema();
+            driver.environment().restoreLimitCheck().accept(schema, plan.checkConflicts(schema));
         }
         return runTasks(
                         source,

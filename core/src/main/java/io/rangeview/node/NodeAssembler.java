@@ -177,6 +177,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 firstShard.getRuntime(),
                 new TimedStorage(environment.backupStorage(), firstShard.getRuntime()),
                 environment.scratchLocation(),
+                environment.restoreLimitCheck(),
                 firstShard.getMaintenanceBudget(),
                 new MemoryQueue(sharedState.memory().getAccount(MemoryUse.BACKUP_READERS)),
                 environment.baseStore(),

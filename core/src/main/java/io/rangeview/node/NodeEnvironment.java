@@ -4,6 +4,7 @@ import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.replication.DiskTrust;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
 import io.rangeview.storage.DurableFile;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.Stores;
@@ -11,6 +12,7 @@ import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,6 +21,7 @@ import java.util.function.BooleanSupplier;
  * @param transports one for each of {@code shards}
  * @param disk has both stores
  * @param scratchLocation a location of {@code backupStorage} on that disk, which is empty at the start
+ * @param restoreLimitCheck takes the schemas before and after a restore, and throws if the second exceeds a limit
  * @param isCompilerBusy whether the JIT compiler still has much to do; thread-safe
  */
 public record NodeEnvironment(
@@ -33,5 +36,6 @@ public record NodeEnvironment(
         DurableFile metadataFile,
         BackupStorage backupStorage,
         String scratchLocation,
+        BiConsumer<Schema, Schema> restoreLimitCheck,
         BooleanSupplier isCompilerBusy,
         NodeOptions options) {}

@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import io.rangeview.admin.service.RestoreLimits;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
@@ -70,6 +71,7 @@ final class NodeEnvironmentFactory {
                 new ChecksummedFile(directory.getMetadataFile()),
                 new LocationStorage(System.getenv()),
                 directory.clearScratchDirectory().toString(),
+                RestoreLimits::checkLimits,
                 CompilerMonitor.createForProcess()::isBusy,
                 createNodeOptions());
     }

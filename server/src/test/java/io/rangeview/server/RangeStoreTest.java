@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.admin.JobRequest;
+import io.rangeview.admin.UndropRequest;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.range.RangeDirectories;
 import java.io.IOException;
@@ -140,6 +141,7 @@ class RangeStoreTest {
         try (CqlSession session = openSession()) {
             session.execute("TRUNCATE k.t");
         }
+        cluster.getClient(1).releaseRetainedTables(new UndropRequest(null, "k.t", null));
 
         cluster.waitUntil(() -> listRangeStores(1).stream().noneMatch(RangeStoreTest::hasValueFile));
     }

@@ -7,16 +7,19 @@ import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Schema;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.table.FaultInjector;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** What backup and restore use of their node. They run on shard 0. */
 public record TaskEnvironment(
         ShardRuntime runtime,
         BackupStorage storage,
         String scratchLocation,
+        BiConsumer<Schema, Schema> restoreLimitCheck,
         MaintenanceBudget budget,
         MemoryQueue memory,
         Store baseStore,

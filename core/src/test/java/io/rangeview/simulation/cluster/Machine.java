@@ -104,6 +104,7 @@ public final class Machine {
                 disk.getMetadataFile(),
                 cluster.getBackupStorage(),
                 "/scratch",
+                (_, _) -> {},
                 () -> isCompilerBusy,
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {

@@ -21,12 +21,8 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
-import io.rangeview.codec.Json;
-import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
-import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.Table;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -121,13 +117,13 @@ final class BackupOperations {
             if (!request.verifyOnly()) {
                 ClusterMetadata metadata = metadataAccess.readLatest();
                 Schema newSchema = plan.checkConflicts(metadata.schema());
-                checkLimits(metadata.schema(), newSchema);
+                RestoreLimits.checkLimits(metadata.schema(), newSchema);
                 String refusal = metadata.features().findRefusal(newSchema);
                 if (refusal != null) {
                     throw new AdminException(HTTP_CONFLICT, refusal);
                 }
             }
-        } catch (BackupException | QueryException exception) {
+        } catch (BackupException exception) {
             throw new AdminException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
         }
         return startJob(JobKind.RESTORE, options, request.verifyOnly());
@@ -164,35 +160,6 @@ final class BackupOperations {
         } catch (DateTimeParseException _) {
             throw new AdminException(
                     HTTP_BAD_REQUEST, "at must be an ISO 8601 time such as 2027-01-08T14:30:00Z, got " + text);
-        }
-    }
-
-    static void checkLimits(Schema oldSchema, Schema schema) {
-        QueryLimits.checkLimit("the number of keyspaces", schema.keyspaces().size(), QueryLimits.MAX_KEYSPACE_COUNT);
-        for (Keyspace keyspace : schema.keyspaces()) {
-            QueryLimits.checkLimit(
-                    "the number of types in keyspace " + keyspace.name(),
-                    keyspace.userTypes().size(),
-                    QueryLimits.MAX_USER_TYPE_COUNT);
-        }
-        for (Table view : schema.getViews()) {
-            if (oldSchema.findTable(view.id()) == null) {
-                QueryLimits.checkLimit(
-                        "the length of the view name " + view.name(),
-                        (view.isIndex() ? view.getIndex().name() : view.name()).length(),
-                        QueryLimits.MAX_TABLE_NAME_LENGTH);
-            }
-        }
-        int byteCount = Json.encode(schema).length;
-        if (schema.tables().size() > QueryLimits.MAX_TABLE_COUNT || byteCount > QueryLimits.MAX_SCHEMA_BYTES) {
-            throw new AdminException(
-                    HTTP_CONFLICT,
-                    "the schema would have %d tables and views in %d bytes, and the limits are %d and %d"
-                            .formatted(
-                                    schema.tables().size(),
-                                    byteCount,
-                                    QueryLimits.MAX_TABLE_COUNT,
-                                    QueryLimits.MAX_SCHEMA_BYTES));
         }
     }
 

@@ -53,10 +53,10 @@ final class RestoreLimitsTest {
     }
 
     private static void assertLimit(int limit, String expectedMessage, IntFunction<Schema> schemaFactory) {
-        BackupOperations.checkLimits(Schema.EMPTY, schemaFactory.apply(limit));
+        RestoreLimits.checkLimits(Schema.EMPTY, schemaFactory.apply(limit));
 
         Schema oversizedSchema = schemaFactory.apply(limit + 1);
-        assertThatThrownBy(() -> BackupOperations.checkLimits(Schema.EMPTY, oversizedSchema))
+        assertThatThrownBy(() -> RestoreLimits.checkLimits(Schema.EMPTY, oversizedSchema))
                 .hasMessageContaining(expectedMessage);
     }
 }

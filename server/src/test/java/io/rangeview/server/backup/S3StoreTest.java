@@ -117,6 +117,18 @@ class S3StoreTest {
     }
 
     @Test
+    void deletesObjectAndAcceptsRepetition() {
+        var storage = new LocationStorage(environment);
+        storage.writeFile(LOCATION, "pruned/old", new byte[1]).join();
+        storage.writeFile(LOCATION, "pruned/new", new byte[1]).join();
+
+        storage.deleteFile(LOCATION, "pruned/old").join();
+        storage.deleteFile(LOCATION, "pruned/old").join();
+
+        assertThat(storage.listFiles(LOCATION, "pruned").join()).containsOnlyKeys("pruned/new");
+    }
+
+    @Test
     void reportsMissingBucket() {
         assertThat(getFailure(new LocationStorage(environment).listFiles("s3://absent", "backups")))
                 .hasMessageContaining("NoSuchBucket");
