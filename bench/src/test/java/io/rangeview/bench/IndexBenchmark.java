@@ -32,7 +32,7 @@ import org.HdrHistogram.Recorder;
 /** The program behind scripts/benchmark-indexes. Its load is an open loop, timed from the schedule, and it checks each lookup's answer. */
 final class IndexBenchmark {
     private static final int ROWS_PER_DRIVER = 120;
-    private static final int LOAD_THREAD_COUNT = 64;
+    private static final int ROWS_PER_LOAD_THREAD = 1000;
     private static final int ADMIN_PORT = 7180;
     private static final String OTHER_COLUMNS = "x".repeat(250);
 
@@ -134,10 +134,12 @@ final class IndexBenchmark {
                                     "layout must be view, index or stale_index, got " + layout);
                     });
         }
-        PreparedStatement insert = session.prepare(
+        while (session.execute(SimpleStatement.newInstance("SELECT * FROM system_views.view_status WHERE state != 'READY'").setTimeout(Duration.ofMinutes(1))).one() != null) {
+LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+}
+PreparedStatement insert = session.prepare(
                 "INSERT INTO " + table + " (id, tracking, driver, depot, status, other) VALUES (?, ?, ?, ?, 0, ?)");
-        ParallelTasks.runTasks(
-                LOAD_THREAD_COUNT,
+        ParallelTasks.runTasks(Math.ceilDiv(rowCount, ROWS_PER_LOAD_THREAD),
                 rowCount,
                 id -> session.execute(insert.bind(id, id, id / ROWS_PER_DRIVER, id, OTHER_COLUMNS)
                         .setTimeout(Duration.ofMinutes(1))),
