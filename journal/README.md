@@ -39,6 +39,8 @@ describes today's.
 - [A stopped range is not overload](design/stopped-range-lag.md)
 - [Range-scoped repair](design/range-scoped-repair.md)
 - [Buckets for hot view partitions](design/buckets.md)
+- [Indexes as hidden views](design/indexes.md)
+- [Renaming and swapping views](design/view-swap.md)
 - [Views that reference large cells](design/view-references.md)
 - [View filters that an expiry can satisfy](design/view-filters.md)
 - [A paged read lost or repeated a row that stayed in its view partition](design/paged-view-reads.md)

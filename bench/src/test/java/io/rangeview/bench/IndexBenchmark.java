@@ -134,12 +134,17 @@ final class IndexBenchmark {
                                     "layout must be view, index or stale_index, got " + layout);
                     });
         }
-        while (session.execute(SimpleStatement.newInstance("SELECT * FROM system_views.view_status WHERE state != 'READY'").setTimeout(Duration.ofMinutes(1))).one() != null) {
-LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-}
-PreparedStatement insert = session.prepare(
+        while (session.execute(SimpleStatement.newInstance(
+                                        "SELECT * FROM system_views.view_status WHERE state != 'READY'")
+                                .setTimeout(Duration.ofMinutes(1)))
+                        .one()
+                != null) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+        PreparedStatement insert = session.prepare(
                 "INSERT INTO " + table + " (id, tracking, driver, depot, status, other) VALUES (?, ?, ?, ?, 0, ?)");
-        ParallelTasks.runTasks(Math.ceilDiv(rowCount, ROWS_PER_LOAD_THREAD),
+        ParallelTasks.runTasks(
+                Math.ceilDiv(rowCount, ROWS_PER_LOAD_THREAD),
                 rowCount,
                 id -> session.execute(insert.bind(id, id, id / ROWS_PER_DRIVER, id, OTHER_COLUMNS)
                         .setTimeout(Duration.ofMinutes(1))),

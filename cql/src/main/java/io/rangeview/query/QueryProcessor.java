@@ -1,5 +1,7 @@
 package io.rangeview.query;
 
+import static io.rangeview.query.plan.Failures.captureFailure;
+
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.StatementAttempt;
 import io.rangeview.coordinator.Database;
@@ -354,13 +356,5 @@ public final class QueryProcessor {
             case TIMEOUT -> isRead ? Kind.READ_TIMEOUT : Kind.WRITE_TIMEOUT;
         };
         return new QueryException(kind, String.valueOf(exception.getMessage()));
-    }
-
-    private static <T> CompletableFuture<T> captureFailure(Supplier<CompletableFuture<T>> action) {
-        try {
-            return action.get();
-        } catch (RuntimeException exception) {
-            return CompletableFuture.failedFuture(exception);
-        }
     }
 }

@@ -17,6 +17,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.row.IndexFunction;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -150,8 +151,7 @@ class IndexLookupTest {
 
     @Test
     void largeTableIsScannedDuringTheBuildOnlyWithAllowFiltering() {
-        PreparedStatement update = fixture.prepareStatement("UPDATE t SET payload = ? WHERE id = ?");
-        IntStream.range(0, 40).forEach(id -> fixture.executePrepared(update, new byte[600_000], Values.encodeInt(id)));
+        enlargeRows();
         startBuild();
 
         PreparedStatement query = fixture.prepareStatement("SELECT * FROM t WHERE v = 1");
@@ -186,6 +186,23 @@ class IndexLookupTest {
     }
 
     @Test
+    void limitsTheScansOfALargeTableThatReplaceFailedLookups() {
+        enlargeRows();
+        failIndexReads();
+        PreparedStatement query = fixture.prepareStatement("SELECT count(payload) FROM t WHERE v = 1 ALLOW FILTERING");
+
+        var results = IntStream.range(0, 11)
+                .mapToObj(_ -> fixture.processor.executePrepared(query.id(), QueryOptions.DEFAULT, fixture.client))
+                .toList();
+        database.runPendingTasks();
+
+        assertThat(results)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(3);
+        assertThat(decodeRows(fixture.executePrepared(query))).containsExactly(List.of(4L));
+    }
+
+    @Test
     void pagingContinuesAcrossTheDropAndCreationOfTheIndex() {
         String query = QUERY + " ALLOW FILTERING";
 
@@ -198,6 +215,11 @@ class IndexLookupTest {
         assertThat(Stream.of(first, second, third).flatMap(page -> decodeRows(page).stream()))
                 .hasSize(4)
                 .isEqualTo(fixture.selectRows(query));
+    }
+
+    private void enlargeRows() {
+        PreparedStatement update = fixture.prepareStatement("UPDATE t SET payload = ? WHERE id = ?");
+        IntStream.range(0, 40).forEach(id -> fixture.executePrepared(update, new byte[600_000], Values.encodeInt(id)));
     }
 
     private void startBuild() {

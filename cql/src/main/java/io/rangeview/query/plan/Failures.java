@@ -1,7 +1,9 @@
 package io.rangeview.query.plan;
 
 import io.rangeview.request.RequestException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /** Inspects the failures of futures. */
 public final class Failures {
@@ -19,5 +21,14 @@ public final class Failures {
 
     public static boolean hasKind(Throwable failure, RequestException.Kind kind) {
         return getCause(failure) instanceof RequestException exception && exception.getKind() == kind;
+    }
+
+    /** Returns the future of {@code action}, or a failed one if it throws. */
+    public static <T> CompletableFuture<T> captureFailure(Supplier<CompletableFuture<T>> action) {
+        try {
+            return action.get();
+        } catch (RuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
     }
 }

@@ -17,7 +17,6 @@ import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The clauses of a {@code SELECT}, checked against one table. Thread-safe. */
@@ -49,8 +48,8 @@ final class CompiledSelect {
 
     final boolean isComputeBound;
 
-    /** Whether the table has proved too large to scan while an index builds. This is the only state that an execution changes. */
-    final AtomicBoolean hasExceededScanLimit = new AtomicBoolean();
+    /** Null unless the statement uses an index. This is the only state that an execution changes. */
+    final @Nullable FallbackScans fallbackScans;
 
     /** As in Cassandra, a restriction of a clustering column excludes partitions that have only static values. */
     final boolean includesStaticOnlyRows;
@@ -89,6 +88,7 @@ final class CompiledSelect {
         limit = RowLimit.compileLimit(statement.limit(), "LIMIT", compiler);
         isDistinct = statement.isDistinct();
         allowsFiltering = statement.allowsFiltering();
+        fallbackScans = restrictions.usesIndex() ? new FallbackScans() : null;
         variables = compiler.getVariables();
         includesStaticOnlyRows = table.hasStaticColumns() && !restrictions.restrictsColumnOfKind(ColumnKind.CLUSTERING);
         keepsEveryRow =

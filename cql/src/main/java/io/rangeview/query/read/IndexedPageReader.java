@@ -12,6 +12,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *                           the index is building             it is built
- * with ALLOW FILTERING      scan                              scan if the lookup is late or fails
+ * with ALLOW FILTERING      scan                              scan if the lookup is late or fails; few scans of a large table at once
  * without                   scan a small table, then wait     wait
  * </pre>
  */
@@ -38,6 +39,7 @@ final class IndexedPageReader {
 
     private final CompiledSelect select;
     private final Database database;
+    private final FallbackScans scans;
     private final IndexLookup lookup;
     private final boolean isBuilding;
     private final KeyRange keys;
@@ -70,6 +72,7 @@ final class IndexedPageReader {
             long pageRowLimit,
             PageScanner scanner) {
         this.select = select;
+        this.scans = Objects.requireNonNull(select.fallbackScans);
         this.database = execution.database();
         this.lookup = new IndexLookup(
                 select.table, execution.schemaVersion(), restrictions, request -> readIndex(execution, request));
@@ -112,14 +115,24 @@ final class IndexedPageReader {
 
     private CompletableFuture<ScannedPage> startRead() {
         if (!select.allowsFiltering) {
-            return isBuilding && !select.hasExceededScanLimit.get() ? scanTable() : readCandidates();
+            return isBuilding ? scanSmallTable() : readCandidates();
         }
         if (isBuilding) {
-            return scanTable();
+            return scanTable(false);
         }
         CompletableFuture<Boolean> outcome = candidates.handle((_, failure) -> failure == null);
         database.scheduleTask(SCAN_DELAY_NANOS, () -> outcome.complete(false));
-        return outcome.thenCompose(isAnswered -> isAnswered ? readCandidates() : scanTable());
+        return outcome.thenCompose(isAnswered -> isAnswered ? readCandidates() : replaceLateLookup());
+    }
+
+    private CompletableFuture<ScannedPage> replaceLateLookup() {
+        return scans.tryStartFullScan()
+                ? Failures.captureFailure(() -> scanTable(false)).whenComplete((_, _) -> scans.finishFullScan())
+                : scanSmallTable();
+    }
+
+    private CompletableFuture<ScannedPage> scanSmallTable() {
+        return scans.isTableLarge() ? readCandidates() : scanTable(true);
     }
 
     private CompletableFuture<ScannedPage> readCandidates() {
@@ -127,23 +140,23 @@ final class IndexedPageReader {
                 result -> scanner.scanPage(new PageSnapshots(database), new IndexScanner.Batch(lookup, keys, result)));
     }
 
-    private CompletableFuture<ScannedPage> scanTable() {
-        return scanner.scanPage(new PageSnapshots(database, this::readScannedRows), null)
+    private CompletableFuture<ScannedPage> scanTable(boolean isLimited) {
+        return scanner.scanPage(new PageSnapshots(database, request -> readScannedRows(request, isLimited)), null)
                 .exceptionallyCompose(failure -> Failures.getCause(failure) instanceof AbandonedScanException
                                 || Failures.hasKind(failure, RequestException.Kind.OVERLOADED)
                         ? readCandidates()
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<ReadResult> readScannedRows(ReadRequest request) {
+    private CompletableFuture<ReadResult> readScannedRows(ReadRequest request, boolean isLimited) {
         CompletableFuture<IndexCandidates> lastLookup = candidates;
         if (lastLookup.isCompletedExceptionally() && !Failures.isStaleSchema(lastLookup.exceptionNow())) {
             candidates = lookup.findCandidates(keys, entryLimit);
         }
-        boolean isAboveLimit = !select.allowsFiltering
+        boolean isAboveLimit = isLimited
                 && (scannedRowCount.get() > MAX_SMALL_TABLE_ROWS || scannedBytes.get() > MAX_SMALL_TABLE_BYTES);
         if (isAboveLimit) {
-            select.hasExceededScanLimit.set(true);
+            scans.markTableLarge();
         }
         if (isAboveLimit || candidates.state() == Future.State.SUCCESS) {
             return CompletableFuture.failedFuture(new AbandonedScanException());
