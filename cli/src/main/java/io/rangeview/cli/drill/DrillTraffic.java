@@ -15,7 +15,7 @@ import io.rangeview.bench.workload.RestoredTables;
 import io.rangeview.bench.workload.TrafficOptions;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.command.CommandException;
-import io.rangeview.cli.local.LocalNode;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -58,7 +58,7 @@ public final class DrillTraffic implements AutoCloseable {
     public DrillTraffic(ChaosCluster cluster, WorkloadOptions options, DrillReport report) {
         this.cluster = cluster;
         this.report = report;
-        this.probe = new NodeProbe(cluster.getNodes());
+        this.probe = new NodeProbe(cluster.getNodes().subList(0, 1));
         this.options = options;
         this.record = new WriteRecord(new ShipmentModel(options));
         this.workload = NiloWorkload.connect(createConnectionOptions(cluster), options, record, 0);
@@ -137,9 +137,10 @@ public final class DrillTraffic implements AutoCloseable {
         workload.close();
     }
 
-    private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
+    /** The driver uses the site of its contact point. */
+private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
         return ConnectionOptions.of(
-                cluster.getNodes().stream().map(LocalNode::getCqlAddress).toList());
+                List.of(cluster.getNodes().getFirst().getCqlAddress()));
     }
 
     private void startOpenLoop(int writesPerSecond) {
