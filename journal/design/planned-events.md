@@ -59,8 +59,9 @@ Traced in `SaturatedNodeTest`, in simulated time.
 
 A fixed window of four schema entries passed too, but would make a schema change take seconds across sites.
 
-Reasoned, and not measured by themselves: new maintenance starts at the minimum rate; moves whose source still serves have no deadline, and so the minimum rate of scans; a view read tries a returning replica last.
-That last change did not end the failed view reads of saturated nodes around a partition: 0, 4 and 3 of 400 remain.
+Reasoned, and not measured by themselves: new maintenance starts at the minimum rate; moves whose source still serves have no deadline, and so the minimum rate of scans.
+
+Trying a returning replica last did not end the failed view reads of saturated nodes around a partition: 0, 4 and 3 of 400, against 1, 3 and 2. It was not kept.
 
 A backup read the schema before it drained the logged batches, so any schema change in those seconds discarded the cut. The next attempt then began with the shortest timeouts again, and needed four more to get as far. It now reads the schema
 after the drain, and keeps its timeouts.

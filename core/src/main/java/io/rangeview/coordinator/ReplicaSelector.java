@@ -76,20 +76,9 @@ final class ReplicaSelector {
                 : ReplicaLayout.VIEW_SLOT_COUNT;
     }
 
-    /** Returns the reachable replica whose turn it is, or 0. One that is out of service could use up a view read's timeout, and comes last. */
+    /** Returns the reachable replica whose turn it is, or 0. */
     long findNextReplica(Call call) {
-        List<Long> replicaIds = getReplicaIds(call.getRange(), call.getOperation());
-        if (call.getOperation().findViewRead() != null && call.countRepeatedAttempts() < replicaIds.size()) {
-            for (int offset = 0; offset < replicaIds.size(); offset++) {
-                long nodeId = replicaIds.get((call.getNextSlot() + offset) % replicaIds.size());
-                if (environment.transport().isReachable(nodeId)
-                        && !environment.loads().mayPeerBeReplaying(nodeId)
-                        && !environment.loads().getPhase(nodeId).isOutOfService()) {
-                    return nodeId;
-                }
-            }
-        }
-        return findReachableReplica(replicaIds, call.getNextSlot());
+        return findReachableReplica(getReplicaIds(call.getRange(), call.getOperation()), call.getNextSlot());
     }
 
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */

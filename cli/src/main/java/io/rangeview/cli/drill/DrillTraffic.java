@@ -15,7 +15,6 @@ import io.rangeview.bench.workload.RestoredTables;
 import io.rangeview.bench.workload.TrafficOptions;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.command.CommandException;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -138,9 +137,8 @@ public final class DrillTraffic implements AutoCloseable {
     }
 
     /** The driver uses the site of its contact point. */
-private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
-        return ConnectionOptions.of(
-                List.of(cluster.getNodes().getFirst().getCqlAddress()));
+    private static ConnectionOptions createConnectionOptions(ChaosCluster cluster) {
+        return ConnectionOptions.of(List.of(cluster.getNodes().getFirst().getCqlAddress()));
     }
 
     private void startOpenLoop(int writesPerSecond) {
