@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import static io.rangeview.storage.range.RangeFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.storage.Family;
@@ -8,6 +9,7 @@ import io.rangeview.storage.WriteSet;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,26 @@ final class RowCacheLoaderTest {
 
             checkRows(stores.getBaseStore());
             assertThat(stores.getStatistics().rowCache().hitCount()).isEqualTo(5000);
+        }
+    }
+
+    @Test
+    void scansAgainWhenStoredRowsMissAfterAnEarlierScan() {
+        writeRowsAndClose(400);
+
+        try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
+            var store = (BufferedStore) stores.getBaseStore();
+            for (int scanCount = 0; scanCount < 2; scanCount++) {
+                store.getRowCache()
+                        .removeRanges(List.of(new WriteBuffer.RangeDeletion(encodeKey(0), encodeKey(400), 1)));
+                assertThat(store.getRowCache().findValue(Family.ROWS, encodeKey(399)))
+                        .isNull();
+
+                waitUntil("the last row is cached", () -> {
+                    checkRows(store);
+                    return store.getRowCache().findValue(Family.ROWS, encodeKey(399)) != null;
+                });
+            }
         }
     }
 

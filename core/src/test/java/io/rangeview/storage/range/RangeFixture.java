@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** Real stores with four ranges, and a model of their records. A range gets its own store at 256 KiB. */
-final class RangeFixture implements AutoCloseable {
+public final class RangeFixture implements AutoCloseable {
     static final RangeLayout LAYOUT = new RangeLayout(4);
     static final int TABLE_COUNT = 2;
 
@@ -68,7 +68,7 @@ final class RangeFixture implements AutoCloseable {
                 .toByteArray();
     }
 
-    static void waitUntil(String description, BooleanSupplier condition) {
+    public static void waitUntil(String description, BooleanSupplier condition) {
         for (int attempt = 0; attempt < 6000 && !condition.getAsBoolean(); attempt++) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }

@@ -217,7 +217,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return !isSmallNode() && OperatingSystem.isLinux();
     }
 
-    /** Such a heap takes its last third only under overload. Otherwise the row cache has that memory. See journal/design/resident-rows.md. */
+    /** Such a heap takes its last third only under overload. Otherwise the row cache has that memory. See journal/design/cache-memory.md. */
     private boolean hasElasticHeap() {
         return !isSmallNode() && totalBytes < MIN_EAGER_HUGE_PAGE_BYTES;
     }
