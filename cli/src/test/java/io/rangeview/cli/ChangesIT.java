@@ -9,12 +9,15 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,6 +82,33 @@ class ChangesIT {
     }
 
     @Test
+    void continuesWithinAPageAfterASignal() throws Exception {
+        session.execute("CREATE TABLE k.scans (id int, scan int, note text, PRIMARY KEY (id, scan)) WITH cdc = true");
+        session.execute(
+                "UPDATE k.scans SET note = ? WHERE id = 1 AND scan IN ?",
+                "x".repeat(200),
+                IntStream.range(0, 1000).boxed().toList());
+        Process process = Launcher.buildCommand(
+                        "changes",
+                        "--host",
+                        cluster.getNode(1).getCqlAddress().getHostString(),
+                        "--table=k.scans",
+                        "--from-start",
+                        "--follow",
+                        "--cursor-file",
+                        cluster.getDirectory().resolve("scans.cursor"))
+                .start();
+        long lineCount;
+        try (BufferedReader output = process.inputReader()) {
+            assertThat(output.readLine()).contains("insert");
+            process.toHandle().destroy();
+            lineCount = 1 + output.lines().count();
+        }
+
+        assertThat(readChanges("scans")).hasSize(1000 - (int) lineCount);
+    }
+
+    @Test
     void printsOneTruncationBetweenTheChangesOfAllRanges() throws Exception {
         session.execute("CREATE TABLE k.loads (id int PRIMARY KEY) WITH cdc = true");
         for (int id = 0; id < 60; id++) {
@@ -124,7 +154,7 @@ class ChangesIT {
             assertThat(readChanges(table)).hasSize(1);
             session.execute("ALTER TABLE k." + table + " WITH cdc_retention_seconds = 1");
         }
-        List<Row> starts = session.execute("SELECT * FROM changes(k.behind) WHERE cursor = 'latest'")
+        List<Row> starts = session.execute("SELECT * FROM changes(k.behind) WHERE cursor = 'earliest'")
                 .all();
         session.execute("DELETE FROM k.behind WHERE id = 1");
 

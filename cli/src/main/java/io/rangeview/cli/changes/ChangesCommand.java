@@ -32,6 +32,9 @@ public final class ChangesCommand extends BaseCommand {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
+    /** A signal waits for the current write, which a slow reader of the output delays. */
+    private static final int MAX_CHANGES_PER_WRITE = 32;
+
     @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
     QualifiedName tableName;
 
@@ -117,7 +120,7 @@ public final class ChangesCommand extends BaseCommand {
         DriverException readFailure = null;
         try {
             while (!isStopRequested && (isFollowing || !consumer.hasCaughtUp())) {
-                List<Change> changes = consumer.pollChanges(POLL_TIMEOUT);
+                List<Change> changes = consumer.pollChanges(POLL_TIMEOUT, MAX_CHANGES_PER_WRITE);
                 writer.writeChanges(changes);
                 hasUnsavedChanges |= !changes.isEmpty();
                 if (hasUnsavedChanges && cursorFile != null && cursorFile.isSaveDue()) {
@@ -136,7 +139,7 @@ public final class ChangesCommand extends BaseCommand {
         }
     }
 
-    /** Lets a signal end the command between two pages, so that the cursor file matches the output. */
+    /** Lets a signal end the command between two writes, so that the cursor file matches the output. */
     private void stopPrinting() {
         isStopRequested = true;
         try {

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeConsumer {
     private static final int MAX_PENDING_WEIGHT = 32;
 
-    /** The weight of a read that follows a full page; any other has 1. More pages of 1 MiB would only outlive garbage collections. */
+    /** The weight of a read that follows a full page; any other has 1. It bounds the memory of a backlog. */
     private static final int FULL_PAGE_WEIGHT = 8;
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -47,6 +48,7 @@ public final class ChangeConsumer {
             new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
 
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private @Nullable OpenPage currentPage;
     private long generation;
     private int pendingWeight;
 
@@ -75,6 +77,17 @@ public final class ChangeConsumer {
         }
     }
 
+    private static final class OpenPage {
+        private final RangeReader range;
+        private final Iterator<Row> rows;
+        private @Nullable ChangeLayout layout;
+
+        OpenPage(RangeReader range, AsyncResultSet result) {
+            this.range = range;
+            this.rows = result.currentPage().iterator();
+        }
+    }
+
     ChangeConsumer(
             Function<String, CompletionStage<AsyncResultSet>> pageReader,
             StreamPosition position,
@@ -92,14 +105,24 @@ public final class ChangeConsumer {
      * @throws com.datastax.oss.driver.api.core.DriverException if a cursor has expired, the table has no stream, or reads have failed for the retry timeout
      */
     public List<Change> pollChanges(Duration timeout) throws InterruptedException {
+        return pollChanges(timeout, Integer.MAX_VALUE);
+    }
+
+    /** As {@link #pollChanges(Duration)}, with at most {@code maxCount} changes. */
+    public List<Change> pollChanges(Duration timeout, int maxCount) throws InterruptedException {
+        if (maxCount <= 0) {
+            throw new IllegalArgumentException("maxCount must be positive, got " + maxCount);
+        }
         long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
         List<Change> changes = new ArrayList<>();
         do {
             long waitNanos = Math.min(startDueReads(), deadlineNanos - System.nanoTime());
-            Answer answer = answers.poll(waitNanos, TimeUnit.NANOSECONDS);
+            Answer answer = currentPage == null ? answers.poll(waitNanos, TimeUnit.NANOSECONDS) : null;
             if (answer != null) {
-                pendingWeight -= answer.range.readWeight;
-                handleAnswer(answer, changes);
+                openPage(answer);
+            }
+            if (currentPage != null && readRows(currentPage, changes, maxCount)) {
+                closePage(currentPage.range, changes);
             }
         } while (changes.isEmpty() && deadlineNanos - System.nanoTime() > 0);
         return changes;
@@ -134,48 +157,56 @@ public final class ChangeConsumer {
         return Long.MAX_VALUE;
     }
 
-    private void handleAnswer(Answer answer, List<Change> changes) {
+    private void openPage(Answer answer) {
         RangeReader range = answer.range;
+        pendingWeight -= range.readWeight;
         try {
-            readPage(range, answer.page.join(), changes);
+            currentPage = new OpenPage(range, answer.page.join());
             range.firstFailureNanos = null;
         } catch (CompletionException failure) {
             scheduledRanges.add(range);
             throwUnlessRetriable(range, failure);
-            return;
         }
+    }
+
+    /** Adds the next changes of {@code page}, and returns whether it is finished. */
+    private boolean readRows(OpenPage page, List<Change> changes, int maxCount) {
+        RangeReader range = page.range;
+        while (page.rows.hasNext()) {
+            if (changes.size() >= maxCount) {
+                return false;
+            }
+            Row row = page.rows.next();
+            if (getGeneration(row) > generation) {
+                range.blockedRow = row;
+                return true;
+            }
+            range.cursor = getAscii(row, ResultColumns.CURSOR);
+            String operationText = getAscii(row, ResultColumns.OPERATION);
+            if (operationText.equals("end")) {
+                range.hasReachedEnd = true;
+                range.readWeight = 1;
+                return true;
+            }
+            Change.Operation operation = Change.Operation.valueOf(operationText.toUpperCase(Locale.ROOT));
+            // On a replica that has trimmed less, the earliest cursor can start in an earlier generation.
+            if (operation != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
+                page.layout = page.layout == null ? new ChangeLayout(row.getColumnDefinitions()) : page.layout;
+                changes.add(new Change(operation, row, page.layout));
+            }
+        }
+        range.nextReadNanos = System.nanoTime();
+        range.readWeight = FULL_PAGE_WEIGHT;
+        return true;
+    }
+
+    private void closePage(RangeReader range, List<Change> changes) {
+        currentPage = null;
         if (range.blockedRow == null) {
             scheduledRanges.add(range);
         } else if (pendingWeight == 0 && scheduledRanges.isEmpty()) {
             changes.add(passTruncation());
         }
-    }
-
-    private void readPage(RangeReader range, AsyncResultSet page, List<Change> changes) {
-        ChangeLayout layout = null;
-        for (Row row : page.currentPage()) {
-            if (getGeneration(row) > generation) {
-                range.blockedRow = row;
-                return;
-            }
-            String operationText = getAscii(row, ResultColumns.OPERATION);
-            if (operationText.equals("end")) {
-                range.cursor = getCursor(row);
-                range.hasReachedEnd = true;
-                range.readWeight = 1;
-                return;
-            }
-            layout = layout == null ? new ChangeLayout(page.getColumnDefinitions()) : layout;
-            Change change = new Change(Change.Operation.valueOf(operationText.toUpperCase(Locale.ROOT)), row, layout);
-            range.cursor = getCursor(row);
-            // A replica that has trimmed less can start the earliest cursor before a truncation that the position has
-            // passed.
-            if (change.getOperation() != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
-                changes.add(change);
-            }
-        }
-        range.nextReadNanos = System.nanoTime();
-        range.readWeight = FULL_PAGE_WEIGHT;
     }
 
     /**
@@ -203,10 +234,6 @@ public final class ChangeConsumer {
         if (cause instanceof QueryValidationException || nowNanos - range.firstFailureNanos >= retryTimeoutNanos) {
             throw cause instanceof RuntimeException ? (RuntimeException) cause : failure;
         }
-    }
-
-    private static String getCursor(Row row) {
-        return getAscii(row, ResultColumns.CURSOR);
     }
 
     /** Bypasses the driver's codecs, whose lookup and decoder cost more than the rest of a change. */

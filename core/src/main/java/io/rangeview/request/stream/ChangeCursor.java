@@ -25,6 +25,9 @@ public record ChangeCursor(
     /** Stands for the point after every acknowledged write. */
     public static final long LATEST_INDEX = -2;
 
+    /** With an index, stands for the point before the oldest retained change, and requires all changes after that entry. No image has it. */
+    public static final int EARLIEST_ORDINAL = Integer.MAX_VALUE - 1;
+
     private static final int TEXT_FORMAT_VERSION = 1;
 
     public ChangeCursor withPosition(int newEpoch, long newIndex, int newOrdinal) {

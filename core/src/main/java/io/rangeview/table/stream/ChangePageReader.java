@@ -77,7 +77,7 @@ public final class ChangePageReader {
             return Optional.empty();
         }
         if (request.rowLimit() == 0) {
-            return Optional.of(createStartResult(startPosition));
+            return Optional.of(createStartResult(lastIndex));
         }
         memoryReserver.accept(resultBytes);
         if (!loadLargeValues()) {
@@ -99,10 +99,12 @@ public final class ChangePageReader {
                 rows));
     }
 
-    /** The earliest cursor gets no position, which the next trimming would expire before a consumer of many ranges has used it. */
-    private ReadResult createStartResult(ImagePosition position) {
-        ChangeCursor cursor =
-                request.cursor().index() == ChangeCursor.EARLIEST_INDEX ? request.cursor() : createCursor(position);
+    /** The earliest cursor does not name the oldest change, which may be trimmed before a consumer of many ranges reads it. */
+    private ReadResult createStartResult(long lastIndex) {
+        ChangeCursor cursor = createCursor(
+                request.cursor().index() == ChangeCursor.EARLIEST_INDEX
+                        ? new ImagePosition(lastIndex, ChangeCursor.EARLIEST_ORDINAL)
+                        : ImagePosition.afterEntry(lastIndex));
         ChangeImage firstImage = changes.isEmpty() ? null : changes.getFirst().image();
         int generation = firstImage == null
                 ? table.id()
@@ -125,9 +127,11 @@ public final class ChangePageReader {
 
     private @Nullable ImagePosition findStartPosition(ImagePosition endPosition) {
         ChangeCursor cursor = request.cursor();
-        if (cursor.index() == ChangeCursor.EARLIEST_INDEX) {
+        if (cursor.index() == ChangeCursor.EARLIEST_INDEX || cursor.ordinal() == ChangeCursor.EARLIEST_ORDINAL) {
             ImageLog.Boundary start = log.findStart();
-            return start == null ? null : start.position();
+            ImagePosition requiredPosition =
+                    cursor.hasPosition() ? ImagePosition.afterEntry(cursor.index()) : ImagePosition.MAX;
+            return start == null || start.position().isAfter(requiredPosition) ? null : start.position();
         }
         return cursor.hasPosition() ? new ImagePosition(cursor.index(), cursor.ordinal()) : endPosition;
     }

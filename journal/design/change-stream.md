@@ -1,0 +1,52 @@
+# The change stream
+
+## Problem
+
+Nothing could notify a customer or feed Kafka. The change log has no values, and the Raft log has commands, which replay only on the exact state.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Choice | Alternative |
+| --- | --- | --- |
+| Storage | The change log's column family, with one token of the range as the prefix of each log. Packs, range stores and file copies needed no change | Under the range's own prefix, each append to one log would merge into the next log's pack. Separate files would need their own atomicity with the rows |
+| Logs | One for each table, and one for the archive | In a shared log, a quiet table's reader scans the busy ones, and all have one retention. Now a table with both uses is stored twice |
+| Gaps | Each record names its predecessor, and each replica trims by itself | Replicated trimming cannot follow one node's disk. Comparing a cursor with the first retained index would expire idle cursors |
+| Unchanged large values | Not stored. The reader takes one from the current row, or finds the image that removed it through a log of hashes | Storing them adds a read and 6.4 KB to each `nilo` update, whose image has about 400 B. Omitting them loses data in a consumer that replaces its row by the new one. A `TRUNCATE` removes values without an image, which is the one exception |
+| Old `cdc = true` | A hidden option holds the stream's id, and only that enables recording | Acting on the stored option would change the memory charges, and so the outcomes, of old entries |
+| Truncation | One image in each range. The consumer holds a range there until all have arrived | One event for each range makes a consumer that clears its copy erase later rows |
+| Kafka offsets | One for the whole table | The worker commits source partitions independently, so a restart could repeat a truncation without the changes after it |
+| Waiting | The consumer polls each range every 50 ms | A long poll would outlast the attempt timeout and distort the read limiter's latency |
+
+## Mistakes
+
+- **A full disk deleted the whole stream.** The limit was half of the free space, with no minimum. 11 of 150 simulation seeds failed; the seven whose reports were read each had a replica without its early changes, in a scenario with full disks. Each shard now keeps 16 MiB.
+- **The earliest cursor never expired,** so a range that a stopped consumer had not begun lost changes silently. An independent model tester found that. A cursor at the oldest change would expire within one trimming interval.
+  It now carries the index of its creation, and requires all later changes.
+- **A signal waited for a whole page.** Behind a slow pipe the command gave up after 10 s, and repeated the page. It now writes 32 changes at a time.
+
+## Measurements
+
+Three `1g` nodes with 32 ranges, the load and the consumer shared three cores of a busy machine. `rangeview bench --rows 30000 --constant-rows`, continued with `--resume` after each `ALTER TABLE`.
+
+| `projected` at 4,000 writes/s, alternately, 40 s each, no consumer | Server CPU, µs for each write |
+| --- | --- |
+| `cdc = false` | 449, 465, 447 |
+| `cdc = true` | 481, 473, 471 |
+
+That is about 21 µs. A saturated cluster took only 122 µs for each write with the stream, so the share may be higher there; no pair was run at saturation.
+
+From the leader's time to the output of `changes --follow --columns status`, at 1,500 writes/s: p50 29, p99 54, p99.9 64 ms (52,338 changes, one run). Following an idle table cost the nodes 7% of a core.
+A consumer has at most 32 polls in flight, so with thousands of ranges the latency will be higher. That was not measured.
+
+| `changes --from-start`, piped to `wc`, including about 1 s of start | Changes/s |
+| --- | --- |
+| `small`, 1,096,650 changes of 969 B of JSON, first version | 100,000; 102,000 |
+| The same, formatting a shared value once, and text without a string | 122,000; 137,000 |
+| The same, with 4 full pages in flight instead of 32 | 136,000: no gain, but less memory |
+| The same to `/dev/null` | 163,000; 162,000; 149,000 |
+| The same with `--columns status` | 224,000 |
+| `projected` with the manifest, 26 KB of JSON a change, first version | 8,300 |
+
+All three cores were busy: a whole small change took about 5 µs on the nodes, and 11 µs in the command, start and compilation included.
