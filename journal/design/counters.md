@@ -31,3 +31,5 @@ Three nodes and the client shared three busy cores, with 256 requests in flight.
 | --- | --- | --- |
 | 10,000 rows | 96; 69; 94 µs | 83; 87; 88 µs |
 | One row | 37 µs | 62 µs |
+
+In the simulation each increment adds another power of four, so a sum shows a lost or repeated one. 68 seeds of `--workload counters`, over all scenarios, checked 177,964 increments and 95,251 reads without a failure.

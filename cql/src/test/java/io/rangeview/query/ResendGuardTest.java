@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -78,7 +79,18 @@ class ResendGuardTest {
         assertThat(fixture.selectValues("SELECT n FROM hits")).containsOnly(3L);
     }
 
-    @Test
+    @Test @ExpectedFailure(message = "[count after a resend]")
+void resentIncrementCountsOnceWithoutANodeFailure() {
+String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
+fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
+sendRequest(increment, 1);
+
+var _ = catchThrowable(() -> sendRequest(increment, 1));
+
+assertThat(fixture.selectValues("SELECT n FROM hits")).as("count after a resend").containsExactly(1L);
+}
+
+@Test
     void incrementIsNotChallengedAfterATruncation() {
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
         Schema earlierSchema = getSchema();
