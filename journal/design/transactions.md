@@ -53,6 +53,10 @@ first two pairs had other load. Each run went through these rows in order, for 2
 Two causes are known, and neither is removed. A batch whose prepares take over 250 ms needs a confirmation of nearly every part, which makes three entries instead of two. And each
 prepare scans the range's recent writes, which took a third of the batches' apply time in a profile.
 
+A later profile, with recent writes in hash buckets, gave that scan a seventh of the apply time, and the JIT compilers a third of a new node's CPU time. A prototype sent each prepare with the current time as the batch's start, which
+avoids the confirmations. With eight batches of 1,000 partitions in flight on three shared cores, it reached 3.4, 6.2 and 5.8 a second, alternating with 3.4, 4.6 and 4.7. It was not kept: a slow
+batch would take effect seconds in the past, which shortens its TTLs.
+
 ## Simulation
 
 400 seeds of `--workload transactions`, from seed 1000, on the first version: 887,532 acknowledged writes, 148,665 committed conditional

@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -13,6 +12,7 @@ import io.rangeview.request.Attempt.Confirmation;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.schema.Schema;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -79,18 +79,21 @@ class ResendGuardTest {
         assertThat(fixture.selectValues("SELECT n FROM hits")).containsOnly(3L);
     }
 
-    @Test @ExpectedFailure(message = "[count after a resend]")
-void resentIncrementCountsOnceWithoutANodeFailure() {
-String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
-fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
-sendRequest(increment, 1);
+    @Test
+    @ExpectedFailure(message = "[count after a resend]")
+    void resentIncrementCountsOnceWithoutANodeFailure() {
+        String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
+        fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
+        sendRequest(increment, 1);
 
-var _ = catchThrowable(() -> sendRequest(increment, 1));
+        var _ = catchThrowable(() -> sendRequest(increment, 1));
 
-assertThat(fixture.selectValues("SELECT n FROM hits")).as("count after a resend").containsExactly(1L);
-}
+        assertThat(fixture.selectValues("SELECT n FROM hits"))
+                .as("count after a resend")
+                .containsExactly(1L);
+    }
 
-@Test
+    @Test
     void incrementIsNotChallengedAfterATruncation() {
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
         Schema earlierSchema = getSchema();
