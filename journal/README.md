@@ -106,6 +106,7 @@ describes today's.
 - [Garbage collection](design/garbage-collection.md)
 - [A miscompiled key with compact object headers](design/compact-header-miscompilation.md)
 - [Encoded state and rows in apply](design/encoded-apply.md)
+- [How a node's threads share two CPUs](design/cpu-sharing.md)
 
 ### Speed and scale
 
