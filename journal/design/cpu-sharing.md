@@ -35,7 +35,20 @@ The compiler also still took 11 to 57 µs at the peak after 30 s, so short runs 
 
 Short slices for only the loop, the log writer and the workers had gained nothing, [as before](thread-priorities.md). Linux before 6.12 ignores them all.
 
-RESULTS
+**Together, they showed no gain for clients.** `scripts/benchmark` ran alternately before and after them, with 100,000 rows, 30 s of warm-up, 6 s at the peak and 20 s at 50,000 writes/s. All final checks were exact.
+
+| | Before | After |
+| --- | --- | --- |
+| Peak, writes/s | 57,764; 55,465; 71,576 | 38,519; 67,769; 55,905 |
+| At 50,000: write p99, ms | 25.7; 30.3; 21.5 | 32.7; 27.2; 35.5 |
+| Write p50 | 6.7; 5.8; 5.8 | 5.7; 5.6; 5.5 |
+| View lag p99 | 68; 98; 54 | 120; 78; 108 |
+| µs a write | 185; 177; 177 | 182; 177; 178 |
+| The run's wait for the host's CPUs, s | 28; 8; 5 | 37; 12; 18 |
+
+The tail was worse in two pairs, but the host also took more time from the later build in all three. At 2,500 writes/s on each of three nodes, consecutive runs took 390 and 433 µs against 351 and 373 for an earlier build.
+Side by side in one cluster, the figures were 372 and 364 against 390 and 360 without the first two changes, and the loop, the workers and the log writer waited 16%, 21 to 29% and about 50% less for a CPU.
+The changes are kept for those shorter waits. Runs of minutes on a quiet host have yet to decide.
 
 ## Not kept
 
@@ -46,7 +59,7 @@ RESULTS
 | Only the leaders' apply on the loop | Loop and workers 112 to 117 µs against 113 to 121. Write p99 38, 24, 20 and 29 ms against 30, 57, 21 and 22 |
 | Turns of 1 ms | The loop took 45 to 47 µs instead of 49 to 54. A write passes seven turns, which by estimate adds 3 ms to every write |
 | Turns of 0.75 ms, with a sync in every second one | No consistent change of the p99 |
-| A deadline for each follower, instead of one for all, to spread their burst | The workers took 2 to 9 µs more, with the next change. No consistent change of the p99 |
+| A deadline for each follower, instead of one for all, to spread their burst | The workers took 2 to 9 µs more, together with the next change. No consistent change of the p99 |
 | 32 searches of the write buffer's tree in lockstep, so that their cache misses overlap | Workers 85.5 against 86.1 µs. The extra passes cost what the overlap saved |
 | A hash table from a key to its leaf | 81.5 against 82.2, although the hot set was small |
 | Flushes and the compiler under `SCHED_IDLE` | Write p99 at 60,000 writes/s: 14, 10, 9 and 12 ms against 27, 13, 18 and 14. But beside another busy process, a starved Java thread would delay every safepoint |
