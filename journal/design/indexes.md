@@ -23,7 +23,7 @@ Logging inserted keys too would avoid that resend, at the price of a larger chan
 
 A row can have a million elements before its index exists, so refusing writes cannot bound the entries that apply, a build or a scrub derives from it.
 
-1. **One overflow entry** for a row with over 4,096 elements, which every lookup read in a second request. **This was wrong.** The first run of the simulation failed on 8 of about 130 seeds: a set crossed
+1. **One overflow entry** for a row with over 4,096 elements, which every lookup read in a second request. **This was wrong.** The first run of the simulation failed on 8 of its first 132 seeds: a set crossed
    the limit between the two reads, and its row was in neither. Reading in a fixed order, or the overflow twice, only makes that rarer.
 2. **An overflow entry in each of 1,024 groups of terms.** A group has one token, so one request reads both kinds from one snapshot. To bound 1,024 entries of a row, base keys are truncated to 512 bytes and made unique by their SHA-256.
 
@@ -66,6 +66,8 @@ the last two of three runs had a p99 of 36 and 24 ms against 55 and 32 at 4,500 
 
 ## Checks
 
+- `scripts/simulate --workload indexes --count 136`: no failure, with 752 new indexes and 110,000 checked lookups. Of six seeds each, five caught a lookup that is not serial, and all caught
+  a catch-up that treats a collection like one value, and a scrub that counts one entry of a row.
 - `scripts/compare-cql ... 1 64 indexes`: no difference in 34,271 requests. For 39 more, Cassandra 5.0.9's index lacked rows that its own filtering of an unindexed copy found, as Rangeview did.
 - ScyllaDB's index tests, with error texts not compared: 177 pass and 9 fail. Four of those expect a refusal or none where Rangeview deliberately differs, and three need fixtures that were not provided.
-  Two expect a paging state on every full page, which a scan lacks if its last row is in the last range. Most needed `system."IndexInfo"`, which we had not planned.
+  Two expect a paging state on every full page, which a scan lacks if its last row is in the last range; they probably met the build. Most needed `system."IndexInfo"`, which we had not planned.
