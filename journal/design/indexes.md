@@ -64,6 +64,11 @@ It waits for a read index, apply, a chain match, a frame and a view write in eve
 Follower applies and view writes have the lowest urgency, although a lookup waits for them. Giving them the highest gained nothing that exceeded the noise: with three nodes and the client on three cores,
 the last two of three runs had a p99 of 36 and 24 ms against 55 and 32 at 4,500 writes/s, and 29 and 55 against 89 and 51 at 9,000. The writes' p99 differed in the same proportion. It was not kept.
 
+## Values that many rows have
+
+Counting the third of 300,000 rows that had one element took five times as long as counting all rows by a scan (1.6 against 0.3 s), because each candidate opened an iterator. Candidates of one partition now share one, and
+it takes twice as long (0.41 against 0.21 s, on warmer nodes). A page does not yet change to a scan when its candidates are that dense.
+
 ## Checks
 
 - `scripts/simulate --workload indexes --count 136`: no failure, with 752 new indexes and 110,000 checked lookups. Of six seeds each, five caught a lookup that is not serial, and all caught
