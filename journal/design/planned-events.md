@@ -59,12 +59,33 @@ Traced in `SaturatedNodeTest`, in simulated time.
 
 A fixed window of four schema entries passed too, but would make a schema change take seconds across sites.
 
-Reasoned, and not measured by themselves: new maintenance starts at the minimum rate; moves whose source still serves have no deadline, and so the minimum rate of scans.
+New maintenance now starts at the minimum rate. That was not measured by itself.
 
 Trying a returning replica last did not end the failed view reads of saturated nodes around a partition: 0, 4 and 3 of 400, against 1, 3 and 2. It was not kept.
 
 A backup read the schema before it drained the logged batches, so any schema change in those seconds discarded the cut. The next attempt then began with the shortest timeouts again, and needed four more to get as far. It now reads the schema
 after the drain, and keeps its timeouts.
+
+## Maintenance and moves
+
+**The limit of 50 ms is still missed on one core.** At 3,520 writes/s, 60% of the rate within the limits, with the AOT cache:
+
+| Event | None | Build | Repair | Backup | Restore | Add | Remove |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Write p99 (ms) | 18 | 120 | 125 | 228 | 120 | 31 | 348 |
+| Failed requests | 0 | 0 | 0 | 0 | 0 | 0 | 38 |
+
+In the first seconds of a JVM's first job, the compiler takes 30 to 50% of the core. Another run had 491 writes refused in its backup, for a cause that was not found.
+
+During a removal, single ranges that are not moving stall for 0.4 to 1.8 s at a leader that also receives replicas. It refuses nothing, and no election occurs. **The cause is open;** candidates are
+the queue for slow entries, and the memory for loaded entries that learners hold. Four cold nodes at 4,500 writes/s reproduce it:
+
+| Variant | Write p99, longest (ms) | Failed |
+| --- | --- | --- |
+| Planned moves have the minimum rate of scans, as in the run above | 493, 1,946 | 67 |
+| That of restores again, and no pacing of log reads for followers within 256 entries | 439, 1,444 | 0 |
+
+Neither change was kept.
 
 ## Grey failures
 

@@ -61,11 +61,6 @@ public record ReplicaMove(long sourceId, long targetId, int slot, Step step, Rea
         return hasViewSlot() && (reason == Reason.REPLACE || addsSecondReplica());
     }
 
-    /** Returns whether the source serves until the move has ended. */
-    public boolean isPlanned() {
-        return reason == Reason.REBALANCE || reason == Reason.RESTORE;
-    }
-
     public boolean hasViewSlot() {
         return ReplicaLayout.isViewSlot(slot);
     }

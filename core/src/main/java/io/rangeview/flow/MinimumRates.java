@@ -37,11 +37,6 @@ public record MinimumRates(double restoreRate, double scanRate) {
                 computeRate((double) nodeBytes, SCAN_DEADLINE, SMALL_NODE.scanRate));
     }
 
-    /** Returns the rates while all moves are planned ones, whose ranges have all their replicas and so no deadline. */
-    public MinimumRates withoutRestoreDeadline() {
-        return new MinimumRates(Math.min(restoreRate, scanRate), scanRate);
-    }
-
     double getRate(MaintenancePriority priority) {
         return priority == MaintenancePriority.RESTORE ? restoreRate : scanRate;
     }

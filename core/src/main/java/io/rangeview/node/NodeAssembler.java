@@ -8,8 +8,6 @@ import io.rangeview.backup.task.TaskExecutor;
 import io.rangeview.backup.task.TimedStorage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.DiskUsage;
-import io.rangeview.cluster.RangePlacement;
-import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
@@ -45,7 +43,6 @@ import io.rangeview.view.source.OversizedChunkPermits;
 import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -89,18 +86,11 @@ final class NodeAssembler implements ViewReplicaControl {
 
     private MinimumRates computeMinimumRates(ClusterMetadata metadata) {
         String rack = environment.metadataOptions().self().getQualifiedRack();
-        MinimumRates rates = MinimumRates.computeRates(
+        return MinimumRates.computeRates(
                 environment.baseStore().getDiskBytes() + environment.viewStore().getDiskBytes(),
                 metadata.members().stream()
                         .filter(member -> member.info().getQualifiedRack().equals(rack))
                         .count());
-        List<ReplicaMove> moves = metadata.ranges().stream()
-                .map(RangePlacement::move)
-                .filter(Objects::nonNull)
-                .toList();
-        return !moves.isEmpty() && moves.stream().allMatch(ReplicaMove::isPlanned)
-                ? rates.withoutRestoreDeadline()
-                : rates;
     }
 
     CompletableFuture<Node> assembleNode() {
