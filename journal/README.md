@@ -126,6 +126,8 @@ describes today's.
 ### Operations
 
 - [Backup and restore](design/backup.md)
+- [Point-in-time restore](design/point-in-time-restore.md)
+- [Undoing DROP and TRUNCATE](design/undrop.md)
 - [Import and export](design/import-export.md)
 - [Moving from Cassandra under writes](design/online-migration.md)
 - [Metrics, the status page and partition reports](design/monitoring.md)

@@ -1,0 +1,55 @@
+# Point-in-time restore
+
+## The problem
+
+Undoing one wrong `UPDATE` meant restoring the last backup, and so losing every correct write since. The Raft log cannot serve as an archive: it holds commands,
+which replay only on the exact state of their range. So apply appends the new version of each row to an image log, and a job copies that log.
+
+## The cut
+
+The parts of a transaction are applied at different times in different ranges, and a row's image includes all earlier changes of that row. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| A backup's cut every second | It holds logged batches back each time |
+| A prefix of each range's log | With overlapping transactions, no set of prefixes near the time need be whole |
+| Leave out each divided transaction, and what follows it | Loses acknowledged writes that follow an applied part |
+| Add the missing parts by transaction id | Needs the ids of all parts near the time, from all ranges |
+| Add all transactions up to the time of the latest one that has begun to apply, with what precedes them in their rows | Chosen. The ranges agree on one number, and repeat until it no longer rises |
+
+The price is that a write up to 250 ms after the time can be included, because a part may be prepared that long after its transaction's time.
+
+A round's end must precede every transaction that the round divides. A margin of time would fail for a prepare that commits late. So a second pass asks every range
+for its unarchived parts, which depends on no clock.
+
+**Wrong guess.** The first version kept a partition's order only among entries *applied* within those 250 ms. Seed 100 of `--scenario network --workload archive` had a partition delete
+that waited for locks for longer, and then a part that wrote a row which the delete had found absent. The restore had the part without the delete. Queued writes now record their arrival.
+
+## Other decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Replay | An external sort into further layers of the backup, so each row is loaded once, and the digests are checked before anything changes | Writing each version through the logs costs as much as the writes did, and needs a fence against abandoned tasks |
+| Layout | A series for each backup, so a gap, a daily backup and pruning are one mechanism | One endless log, whose listing grows without a limit |
+| Finding gaps | The log's own links, and the sum of the digest deltas against the range's digests | The delta chain, which the change log forgets |
+| An unmounted directory | Each write is followed by a read of the owner file | Trusting the write, which recreates the directory on the local disk |
+| Pruning | Only layers that an obsolete manifest names | All unreferenced files, which a former driver could take from a later backup. So the files of abandoned attempts stay |
+
+## Measurements
+
+Three `1g` nodes and the client shared three cores of a busy machine, with the location on the same disk. Restores are without views, on the idle cluster.
+
+| `nilo` | Writes | Largest lag | Archive | Backup alone | Backup and changes | `--verify-only` with changes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `projected`, 20,000 rows, 32 ranges | 5,485/s for 90 s, overloaded | 16 s | 319 MiB | 5.7 s | 6.2; 3.8; 4.3 s | 0.8 s |
+| `small`, uniform keys, 200,000 rows, 4 ranges | 4,086/s for 60 s, closed loop | 14 s | 98 MiB | 12.1 s | 11.0; 11.3; 10.1 s | 1.5 s |
+
+The backup alone ran first, on cold code. A restore sorts and merges twice, once to verify, so the replay takes at most twice the last column: 20 to 56 times faster than the writes.
+Loading the rows takes the rest. With that, the first restore is 15 to 24 times faster than its writes, and the second only 5 to 6 times. No range needed an intermediate merge.
+
+At 3,000 writes/s, in three alternating pairs of 20 s, a write took 690, 607 and 619 µs of CPU time without the archive, and 672, 595 and 573 µs with it, so its cost is below the noise.
+Write p99 was 1,569 (still warming up), 60 and 60 ms without, and **169, 84 and 113 ms with it**. A round copies all ranges at once and is not paced, which may be the cause.
+
+## Checks
+
+After that fix, 24 seeds of `--workload archive` from seed 200 passed, with 63 restored times. `chaos --archive` passed six rounds, with an emptied disk, an old disk and a restart of all nodes.
