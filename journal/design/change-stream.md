@@ -24,6 +24,8 @@ Only the chosen options were built.
 - **A full disk deleted the whole stream.** The limit was half of the free space, with no minimum. 11 of 150 simulation seeds failed; the seven whose reports were read each had a replica without its early changes, in a scenario with full disks. Each shard now keeps 16 MiB.
 - **The earliest cursor never expired,** so a range that a stopped consumer had not begun lost changes silently. An independent model tester found that. A cursor at the oldest change would expire within one trimming interval.
   It now carries the index of its creation, and requires all later changes.
+- **A dropped column removed rows without a change,** if it held their only value. The sweep now records a `delete`.
+- **Trimmed images kept their disk space on an idle store,** because only flushes started compactions of their family. Found by reading. A deletion of images now starts one, at most once a minute.
 - **A signal waited for a whole page.** Behind a slow pipe the command gave up after 10 s, and repeated the page. It now writes 32 changes at a time.
 
 ## Measurements

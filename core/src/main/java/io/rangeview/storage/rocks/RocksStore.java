@@ -1,5 +1,7 @@
 package io.rangeview.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.ChecksummedFile;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -77,6 +80,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private final RocksOptions options;
     private final RocksDB database;
     private final PackCollector packCollector;
+    private volatile boolean hasDeletedImages;
+
+    /** Only the thread of {@link #compactDeletedRanges} uses this. */
+    private long nextImagePassNanos = System.nanoTime();
+
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     private final List<BlockSizer> blockSizers = new ArrayList<>();
@@ -144,6 +152,9 @@ public final class RocksStore implements StoreReader, AutoCloseable {
                 if (compactor != null) {
                     compactor.addRange(new KeyRange(deletion.start(), deletion.end()));
                 }
+            }
+            if (unflushedDeletions.stream().anyMatch(RocksStore::deletesImages)) {
+                hasDeletedImages = true;
             }
             unflushedDeletions.clear();
         } catch (RocksDBException exception) {
@@ -230,6 +241,12 @@ public final class RocksStore implements StoreReader, AutoCloseable {
      * @param freeBytes the free disk space, that a compaction may take
      */
     public void compactDeletedRanges(LongConsumer pacer, LongSupplier freeBytes) {
+        // Packs are in blob files, so the size of a deleted range is unknown. A full pass reads only their keys.
+        if (hasDeletedImages && System.nanoTime() - nextImagePassNanos >= 0) {
+            hasDeletedImages = false;
+            nextImagePassNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+            requireNonNull(compactors.get(Family.CHANGE_LOG)).requestFullPass();
+        }
         for (DeletedRangeCompactor compactor : compactors.values()) {
             while (tryCompactFiles(compactor, pacer, freeBytes)) {
                 refreshStatistics();
@@ -374,6 +391,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return use(() -> estimateFileBytes(database, getHandle(family), new KeyRange(start, end)));
     }
 
+    /** The keys of image logs are longer than those of the change log. */
+    private static boolean deletesImages(WriteSet.DeleteRange deletion) {
+        return deletion.family() == Family.CHANGE_LOG && deletion.start().length > 2 * Long.BYTES + 1;
+    }
+
     private boolean tryCompactFiles(DeletedRangeCompactor compactor, LongConsumer pacer, LongSupplier freeBytes) {
         DeletedRangeCompactor.Step step =
                 use(() -> Optional.ofNullable(compactor.planStep())).orElse(null);
@@ -432,7 +454,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         for (Family family : Family.values()) {
             blockSizers.add(new BlockSizer(database, getHandle(family), options.getBlockBytes(family)));
         }
-        for (Family family : ROW_KEY_FAMILIES) {
+        for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS, Family.CHANGE_LOG)) {
             compactors.put(
                     family,
                     new DeletedRangeCompactor(database, getHandle(family), RocksOptions.getTableFileBytes(family)));

@@ -71,7 +71,8 @@ public final class StreamRecorder {
         boolean hasExpired = oldRow.expiry() != null && oldRow.getFirstExpirySeconds() <= nowSeconds;
         boolean wasLive =
                 hasExpired ? new VisibleRow(editor.getOldRecord(), editor, nowSeconds).isLive() : oldRow.isLive();
-        boolean isWrite = mayChangeValues && (wasLive || newRow.isLive());
+        // The sweep of a dropped column deletes a row that has no other value.
+        boolean isWrite = newRow.isLive() ? mayChangeValues : wasLive;
         if (!hasExpired && !isWrite) {
             return null;
         }

@@ -126,6 +126,15 @@ final class ChangeStreamTest {
     }
 
     @Test
+    void deletesARowWhoseOnlyValueWasInADroppedColumn() {
+        write(TestRange.update(1, TestRange.DEPOT, "d"));
+        write(TestRange.update(2, TestRange.DEPOT, "d"), TestRange.update(2, TestRange.NOTE, "x"));
+        setTable(getTable().withDroppedColumn(getTable().findColumn(TestRange.DEPOT), 0));
+
+        assertThat(readChanges()).containsExactly("INSERT [] []", "INSERT [] [x]", "DELETE [] []");
+    }
+
+    @Test
     void theOptionOfAnEarlierReleaseRecordsNothing() {
         setTable(TestRange.TABLE.withOptions(Map.of("cdc", "true")));
         write(TestRange.update(1, TestRange.NOTE, "x"));
