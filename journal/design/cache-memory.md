@@ -31,6 +31,21 @@ A figure is one run unless several are given. CPU times are µs for each write, 
 
 An earlier attempt at a smaller heap had grown back to 416 MiB. The probable cause is the default `MinHeapFreeRatio` of 40, which expands it at each remark.
 
+## Result
+
+Six nodes, each row after its own load. Cells are the write p99 in ms, and bold ones exceed the limit. Runs with the same letter followed each other on one machine.
+
+| Build | Run | 12,000 writes/s | 16,000 | 24,000 | 30,000 or 32,000 | 36,000 | Peak, writes/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | A | **29.3** | **26.7** | | | | 33,757 |
+| 0.3.0 | C | **23.4** | **22.3** | | | | |
+| 8b16c13d, before | A | | 18.4 | **22.7**; **38.2** after the peak | **215** | | 32,326 |
+| These changes, but the tenuring threshold | B | | 19.2 | 18.8; 19.9 after the peak | **27.1** | | 36,320 |
+| 52366841, also with those to the event loop | C | | | **22.0** | **31.9** | **524**, and 56,803 errors | |
+
+**The target is missed, and 24,000 held in only one of two runs.** No run had a wrong answer. Only the last had a final check, which was exact. None lasted 30 minutes.
+The next step is the missing 100 MiB of row cache: flushes without memtables would give about half of it.
+
 ## What failed, and what it costs
 
 | Option | Result |
