@@ -171,13 +171,19 @@ final class CounterClients {
                 List.of(new ReadRequest.Selector(TOTAL.id(), false)),
                 1,
                 false);
+        long startNanos = simulator.getNowNanos();
         long requiredBits = mayLoseWrites ? 0 : counter.confirmedBits;
         clients.send(
                 machine,
                 table.id(),
                 "read of counter " + counter.key,
                 database -> database.read(request),
-                result -> checkSum(counter, decodeSum(result), requiredBits),
+                result -> {
+                    // A replica serves injected damage until a repair. The final reads follow that.
+                    if (!cluster.wasDamagedSince(startNanos)) {
+                        checkSum(counter, decodeSum(result), requiredBits);
+                    }
+                },
                 _ -> false);
     }
 

@@ -3,20 +3,41 @@ package io.rangeview.table.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.rangeview.codec.RecordedVersions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Replays the logs that {@code scripts/record-logs} recorded with a release. One replica may have applied an entry before an
+ * Replays the logs that {@code scripts/record-version} recorded with a release. One replica may have applied an entry before an
  * upgrade, and another applies it afterwards, so it must keep its outcome and its delta chain.
  */
 final class RecordedLogTest {
     private static final int RESTART_INTERVAL_ENTRIES = 97;
 
     static List<RecordedLog> listLogs() throws IOException {
+        List<RecordedLog> logs = new ArrayList<>(listFormat4Logs());
+        for (int version : RecordedVersions.listVersions()) {
+            logs.addAll(
+                    RecordedLog.readLogs(Files.newInputStream(RecordedVersions.getFile(version, "range-logs.bin.gz"))));
+        }
+        return logs;
+    }
+
+    static List<RecordedLog> listFormat4Logs() throws IOException {
         return RecordedLog.readLogs(RecordedLogTest.class.getResourceAsStream("/recorded-logs/format-4.bin.gz"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFormat4Logs")
+    void checkpointOfFormat4HasNoRowBounds(RecordedLog log) {
+        assertThat(log.images())
+                .isNotEmpty()
+                .noneMatch(image ->
+                        ReplayedRange.openImage(image).getState().getRowBounds().isComplete());
     }
 
     @ParameterizedTest
@@ -33,7 +54,7 @@ final class RecordedLogTest {
             ReplayedRange range = ReplayedRange.openImage(image);
 
             assertThat(range.getAppliedIndex()).isEqualTo(image.index());
-            assertThat(range.getState().getRowBounds().isComplete()).isFalse();
+
             replayRemainingEntries(log, range, Integer.MAX_VALUE);
         }
     }
