@@ -24,7 +24,7 @@ in every majority. The other failures were writes on connections that a stopping
 
 | Option | Result |
 | --- | --- |
-| **The cluster is unhealthy until the compiler is quiet; leaderships and clients come gradually** (`ServiceRamp`) | With the next row, no failure and a p99 of 34 ms. A restart takes about 70 s on one core |
+| **The cluster is unhealthy until the compiler is quiet; leaderships and clients come gradually** (`ServiceRamp`) | With the next row, no failure and a p99 of 34 ms, at 3,729 writes/s (60% of the rate within the limits). That build still opened the CQL port right after the replay. A restart takes about 70 s on one core |
 | **Peers announce a stopping node to Java drivers as removed** (`StopNotices`) | No closed connection, against 7 to 29 for each stop. A stop takes about 2 s |
 | The optimizing compiler at nice 12, the first tier unchanged | Worse. Unoptimized code filled the cores, the compiler starved, and the cluster held 1,282 writes/s, against 6,214 in the next run |
 | Synthetic requests before the CQL port opens | Not built. They need a second implementation behind the hot interfaces, whose profiles real traffic would invalidate |
@@ -34,6 +34,10 @@ An earlier entry [rejected the removal](java-driver-retries.md), because a drive
 reload all nodes. What remains is a driver that knows no live node, so at most half of a site is announced, and no node announces itself.
 
 The share of leaderships is a percentage in the node's load report. Each leader compares it with a hash of the range, so the ramp needs no state on the peers, and takes as long with 3 of them as with 300.
+
+With one node in each of three sites, no added latency and 3,500 writes/s (43% of the peak), a site that returned after 15 s failed no request. The write p99 was 48 ms after a restart, and 106 ms after a partition.
+
+**A restart of all nodes into half of their peak still fails requests for 75 s,** with six nodes and the client on five cores, without the AOT cache. No warm node can take the clients, and the replay alone took 30 s.
 
 ## The AOT cache
 
