@@ -1,11 +1,14 @@
 package io.rangeview.backup.task;
 
 import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.row.Hashes;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,6 +73,7 @@ final class CutSelector {
         if (!entryElements.isEmpty() && isEntryRequired()) {
             laterIndexes.add(entryElements.getFirst().index());
             for (ArchiveSegment.Element element : entryElements) {
+                refuseLateSchema(element);
                 raiseBounds(element.change());
                 if (element.change() instanceof ArchivedChange.RowVersion row) {
                     byte[] key = row.mutation().key();
@@ -80,6 +84,20 @@ final class CutSelector {
             }
         }
         entryElements.clear();
+    }
+
+    /**
+     * The entry that drops a column also rewrites rows, which a stalled part can follow. With its schema, the cut would include each
+     * {@code TRUNCATE} and drop up to that entry. Without it, those rows would lack the column's values.
+     */
+    private void refuseLateSchema(ArchiveSegment.Element element) {
+        if (element.change() instanceof ArchivedChange.SchemaVersion
+                && element.timeMicros()
+                        > Math.max(task.timeMicros(), task.transactionMicros()) + MAX_PREPARE_DELAY_MICROS) {
+            throw BackupException.createInvalid("a logged batch that ran at "
+                    + Instant.EPOCH.plus(task.timeMicros(), ChronoUnit.MICROS)
+                    + " was applied only after a later schema change; choose another time");
+        }
     }
 
     private boolean isEntryRequired() {

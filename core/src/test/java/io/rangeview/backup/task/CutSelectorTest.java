@@ -1,6 +1,7 @@
 package io.rangeview.backup.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
@@ -57,6 +58,16 @@ class CutSelectorTest {
         addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
 
         assertThat(selectEntries().maxTransactionMicros()).isEqualTo(SOON);
+    }
+
+    @Test
+    void refusesStalledPartWhoseRowALateSchemaChangeHasRewritten() {
+        addEntry(LATE, new ArchivedChange.SchemaVersion(0, 9, new byte[0]), createRow(1, 1));
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
+        assertThat(selectEntries().schemaVersion()).isZero();
+
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 1));
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("after a later schema change");
     }
 
     private void addEntry(long timeMicros, ArchivedChange... changes) {
