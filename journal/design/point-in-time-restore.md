@@ -25,6 +25,8 @@ for its unarchived parts, which depends on no clock.
 **Wrong guess.** The first version kept a partition's order only among entries *applied* within those 250 ms. Seed 100 of `--scenario network --workload archive` had a partition delete
 that waited for locks for longer, and then a part that wrote a row which the delete had found absent. The restore had the part without the delete. Queued writes now record their arrival.
 
+**A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. Taking the rows without the schema could lose the values of the dropped column, so such a time is refused.
+
 ## Other decisions
 
 | Question | Chosen | Rejected |
