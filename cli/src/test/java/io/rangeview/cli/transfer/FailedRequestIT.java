@@ -11,6 +11,7 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -400,5 +401,49 @@ class FailedRequestIT {
 
     private List<String> readRows(String query) {
         return session.execute(query).map(Row::getFormattedContents).all();
+    }
+
+    @Test
+    void interruptedFixOfALongSetRemovesNoElement() {
+        session.execute("CREATE TABLE k.trails (id int PRIMARY KEY, stops set<int>)");
+        int elementCount = RowCopier.MAX_SET_ELEMENT_COUNT + 1;
+        Set<Integer> storedStops = Set.of(0, elementCount - 1);
+        session.execute("UPDATE k.trails SET stops = ? WHERE id = 1", storedStops);
+        TableLayout table = TableLayout.loadLayout(session, "k", "trails").withWriteTimeColumns();
+        List<Cell> cells = listIntegers(elementCount).stream()
+                .map(value -> createIntegerCell(value, 1_700_000_000_000_000L))
+                .toList();
+        var rows = new RowVerifier.RowPair(Instant.now(), new CellRow(KEY, Map.of(1, cells)), readCells(table));
+        var requestCount = new AtomicLong();
+        CqlSession target =
+                interceptRequests(_ -> requestCount.incrementAndGet() > 1).session();
+
+        assertThatThrownBy(() -> fixValueColumn(new RetryingSession(target, Duration.ZERO), table, rows))
+                .hasCauseInstanceOf(TransferException.class);
+
+        Set<?> stops = (Set<?>) readStops("trails");
+        assertThat(stops.size()).isEqualTo(elementCount);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[the first elements]")
+    void importKeepsTheStoredOrderOfARepeatedListElement() {
+        session.execute("CREATE TABLE k.detours (id int PRIMARY KEY, stops list<int>)");
+        session.execute("UPDATE k.detours USING TIMESTAMP 10 SET stops += [0, 0, -1] WHERE id = 1");
+
+        importCells(
+                "detours",
+                listIntegers(LONG_LIST_SIZE).stream()
+                        .flatMap(index -> (index == 0 ? List.of(0, -1, 0) : List.of(index))
+                                .stream().map(value -> createIntegerCell(value, 10L + index)))
+                        .toList());
+
+        List<Integer> stops =
+                session.execute("SELECT stops FROM k.detours").one().getList(0, Integer.class);
+        assertThat(stops.subList(0, 5)).as("the first elements").containsExactly(0, 0, -1, 1, 2);
+    }
+
+    private static Cell createIntegerCell(int value, long writeMicros) {
+        return new Cell(null, ByteBuffer.wrap(Values.encodeInt(value)), writeMicros, TimeColumns.NO_EXPIRY);
     }
 }

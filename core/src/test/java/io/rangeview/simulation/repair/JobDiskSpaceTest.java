@@ -229,4 +229,27 @@ final class JobDiskSpaceTest {
     private static void setUnreservedBytes(Machine machine, long byteCount) {
         machine.setFreeDiskBytes(() -> DiskReservations.MIN_BULK_HEADROOM_BYTES + byteCount);
     }
+
+    @Test
+    void aBuildThatWaitsForDiskSpaceStillWaitsAfterARestart() {
+        for (int id = 0; id < 15 * ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, 1, 100_000))));
+        }
+        Machine machine = cluster.getMachine(2);
+        machine.setFreeDiskBytes(() -> DiskReservations.MIN_BULK_HEADROOM_BYTES
+                + (20 << 20)
+                - machine.getDisk().getViewStore().getDiskBytes());
+        cluster.startView(DRIVER_VIEW);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.listStoredRows(machine, DRIVER_VIEW).size())
+                .as("rows before the restart")
+                .isBetween(1, 15 * ROW_COUNT - 1);
+        machine.getProcess().kill();
+        machine.start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.listStoredRows(machine, DRIVER_VIEW).size()).isBetween(ROW_COUNT, 15 * ROW_COUNT - 1);
+    }
 }

@@ -60,6 +60,8 @@ public record NodeConfiguration(
         boolean requiresCredentials,
         boolean isDiskNeverRestored,
         boolean isLeaderRoutingEnabled,
+        // Lets drills drop messages and skip writes. Off by default, because that damages data; enable it only on test
+        // clusters. See journal/design/chaos.md.
         boolean isFaultInjectionEnabled,
         String logLevel) {
 
