@@ -8,6 +8,7 @@ import io.rangeview.backup.format.Layer;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.Job;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class BackupPruner {
     private final Driver driver;
     private final Set<String> keptLayerPrefixes = new HashSet<>();
     private boolean isPeriodCovered;
+    private boolean hasSeriesBeforeCutoff;
 
     BackupPruner(Driver driver) {
         this.driver = driver;
@@ -48,15 +50,40 @@ final class BackupPruner {
                         .runForEach(
                                 Manifest.listBackupNames(sizesByName).reversed(),
                                 1,
-                                name -> isPeriodCovered && !isBeingRestored(name)
-                                        ? completedFuture(obsoleteNames.add(name))
-                                        : keepBackup(name, cutoffMicros)))
+                                name -> classifyBackup(name, cutoffMicros, obsoleteNames)))
                 .thenCompose(_ -> driver.steps().runForEach(obsoleteNames.reversed(), 1, this::deleteBackup))
                 .exceptionally(failure -> {
                     throw BackupException.createInvalid(
                             "backup " + options.backupName() + " is complete, but earlier ones were not pruned: "
                                     + BackupException.fromFailure(failure).getMessage());
                 });
+    }
+
+    /** Takes the backups newest first. A backup that the {@link Archiver} has skipped has no series, and an earlier series covers its times. */
+    private CompletableFuture<?> classifyBackup(String name, long cutoffMicros, List<String> obsoleteNames) {
+        return driver.listRounds(name).thenCompose(series -> {
+            CompletableFuture<?> step =
+                    !isPeriodCovered || isBeingRestored(name) || isSeriesRequired(series, cutoffMicros)
+                            ? keepBackup(name, cutoffMicros)
+                            : completedFuture(obsoleteNames.add(name));
+            return step.thenRun(() ->
+                    hasSeriesBeforeCutoff |= isPeriodCovered && !series.rounds().isEmpty());
+        });
+    }
+
+    /** The series of a paused or lagging archive ends before {@code cutoffMicros}, and will continue. */
+    private boolean isSeriesRequired(ArchiveSeries series, long cutoffMicros) {
+        return !hasSeriesBeforeCutoff
+                && !series.rounds().isEmpty()
+                && (series.rounds().getLast().endMicros() >= cutoffMicros || hasArchiveJob());
+    }
+
+    private boolean hasArchiveJob() {
+        return driver.getMetadata().jobs().stream()
+                .filter(Job::isUnfinishedArchive)
+                .flatMap(job -> Stream.ofNullable(job.specification().backup()))
+                .anyMatch(
+                        options -> options.location().equals(driver.getOptions().location()));
     }
 
     private CompletableFuture<?> keepBackup(String name, long cutoffMicros) {

@@ -92,7 +92,7 @@ record RestorePhases(Driver driver) {
             var command = new MetadataCommand.PublishRestore(
                     driver.job().id(),
                     new MetadataCommand.UpdateSchema(oldVersion, schema),
-                    driver.getOptions().table() == null ? source.roles() : List.of());
+                    driver.getOptions().table() == null ? source.listRoles(schema) : List.of());
             return driver.steps()
                     .awaitResult(driver.getDatabase().submitRoleCommand(command))
                     .thenCompose(result -> refreshMetadata().thenApply(newMetadata -> {

@@ -50,6 +50,15 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         return cuts.isEmpty() ? null : cuts.get(range);
     }
 
+    /** Omits the grants on views that {@code restoredSchema} lacks, because a later table of the same name would inherit them. */
+    List<Role> listRoles(Schema restoredSchema) {
+        return roles.stream()
+                .map(role -> role.withGrants(role.grants().stream()
+                        .filter(grant -> grant.table() == null || grant.hasResourceIn(restoredSchema))
+                        .toList()))
+                .toList();
+    }
+
     private static CompletableFuture<RestoreSource> findCuts(
             Driver driver, Manifest manifest, ArchiveSeries series, long transactionMicros, int iteration) {
         long timeMicros = driver.getOptions().restoreTimeMicros();

@@ -24,6 +24,9 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
@@ -36,6 +39,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -219,6 +223,75 @@ class ArchiveTest {
     }
 
     @Test
+    void keepsEarlierSeriesIfBackupBeforePeriodHasNone() {
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        takeBackup(0);
+        cluster.runFor(Duration.ofSeconds(60));
+        writeAndMark(5, 1);
+        takeBackup(0);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+        waitUntilArchived(cluster);
+
+        takeBackup(50);
+        assertMarkedTimesAreRestored();
+
+        cluster.runFor(Duration.ofSeconds(60));
+        takeBackup(50);
+        assertThat(listBackupNames(cluster)).hasSize(2);
+    }
+
+    @Test
+    void keepsSeriesThatPausedArchiveContinues() {
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        takeBackup(0);
+        cluster.runFor(Duration.ofSeconds(60));
+        writeAndMark(5, 1);
+
+        takeBackup(50);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+
+        assertMarkedTimesAreRestored();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[role that was dropped before the restored time]")
+    void restoresRolesOfTimeAtWhichArchiveWasPaused() {
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), false)));
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        submitCommand(cluster, new MetadataCommand.DropRole("former"));
+        cluster.runFor(Duration.ofSeconds(5));
+        long timeMicros = markTime(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+
+        restoreAllWithoutViews(timeMicros);
+
+        assertThat(getMetadata(cluster).findRole("former"))
+                .as("role that was dropped before the restored time")
+                .isNull();
+    }
+
+    @Test
+    void restoresNoGrantOnSkippedView() {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        String viewName = ShipmentCluster.DRIVER_VIEW.name();
+        var tableGrant = new Grant(Permission.WRITE, Shipments.KEYSPACE, "shipments");
+        var viewGrant = new Grant(Permission.READ, Shipments.KEYSPACE, viewName);
+        submitCommand(
+                cluster,
+                new MetadataCommand.CreateRole(new Role("viewer", null, List.of(tableGrant, viewGrant), false)));
+        startArchive(cluster);
+        long timeMicros = markTime(cluster);
+        submitCommand(cluster, new MetadataCommand.DropRole("viewer"));
+
+        restoreAllWithoutViews(timeMicros);
+
+        assertThat(getMetadata(cluster).findRole("viewer").grants()).containsExactly(tableGrant);
+    }
+
+    @Test
     void trimsArchivedImagesAndDeletesLogsWhenCancelled() {
         long jobId = startArchive(cluster);
         writeAndMark(20, 1);
@@ -242,6 +315,16 @@ class ArchiveTest {
         long timeMicros = markTime(cluster);
         expectedRowsByMicros.put(timeMicros, rows);
         return timeMicros;
+    }
+
+    private void restoreAllWithoutViews(long timeMicros) {
+        changeSchema(cluster, getMetadata(cluster).schema().withTables(List.of()));
+        waitUntilArchived(cluster);
+        String backupName = listBackupNames(cluster).getFirst();
+        completeJob(
+                cluster,
+                JobKind.RESTORE,
+                new BackupOptions(ArchiveFixtures.LOCATION, backupName, null, null, true, timeMicros, 0));
     }
 
     private void takeBackup(long keepSeconds) {

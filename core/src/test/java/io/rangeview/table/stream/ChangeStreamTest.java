@@ -50,6 +50,16 @@ final class ChangeStreamTest {
     }
 
     @Test
+    void recordsTheRemovalOfARowWhoseOnlyValueIsInADroppedColumn() {
+        write(TestRange.update(1, TestRange.NOTE, "x"));
+        setTable(getTable().withDroppedColumn(getTable().findColumn(TestRange.NOTE), 0));
+        write(TestRange.update(1, TestRange.STATUS, "y"));
+
+        assertThat(readChanges()).startsWith("INSERT [] []").endsWith("INSERT [] [y]");
+        assertThat(readChanges()).as("deletes between two inserts of one row").contains("DELETE [] []");
+    }
+
+    @Test
     void omitsAWriteThatLosesByItsTimestamp() {
         range.write(WriteTimestamp.ofExplicit(2), TestRange.update(1, TestRange.NOTE, "x"));
         range.write(WriteTimestamp.ofExplicit(1), TestRange.update(1, TestRange.NOTE, "y"));
