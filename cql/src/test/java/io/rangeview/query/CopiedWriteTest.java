@@ -4,11 +4,14 @@ import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code USING READTIME} and the selectors of a row's own times. */
@@ -48,6 +51,43 @@ class CopiedWriteTest {
 
         fixture.executeQuery("BEGIN BATCH " + formatCopy(5, 9, List.of(5)) + copies + "APPLY BATCH");
         assertThat(fixture.selectValues("SELECT pages FROM loans")).containsExactly(List.of(1, 2, 2, 3, 4, 5, 9));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            0, 0, 7;    0, 7, 0, 1; 0, 0, 7, 1
+            2, 1;       1, 2, 3;    2, 1, 3
+            0, 5, 0;    0, 1, 5;    0, 1, 5, 0
+            0, 5, 7, 0; 0, 5, 1, 7; 0, 5, 1, 7, 0
+            0, 5;       0, 5, 0;    0, 5, 0
+            5, 0;       0, 5, 0;    0, 5, 0
+            """)
+    void copiedElementFollowsAllOfItsPredecessors(String storedValues, String copiedValues, String expectedValues) {
+        fixture.executeQuery("UPDATE loans USING TIMESTAMP 2 SET pages += [" + storedValues + "] WHERE id = 1");
+
+        fixture.executeQuery(formatCopy(
+                2, 9, Stream.of(copiedValues.split(", ")).map(Integer::valueOf).toList()));
+
+        assertThat(fixture.selectValues("SELECT pages FROM loans")).hasToString("[[" + expectedValues + "]]");
+    }
+
+    @Test
+    void copyCompletesEachStoredSubsequenceWithRepeatedElements() {
+        List<Integer> values = List.of(0, 1, 0, 2, 1, 1, 0);
+        for (int mask = 1; mask < 1 << values.size(); mask++) {
+            List<Integer> storedValues = BitSet.valueOf(new long[] {mask}).stream()
+                    .mapToObj(values::get)
+                    .toList();
+            fixture.executeQuery("DELETE FROM loans USING TIMESTAMP " + 2 * mask + " WHERE id = 1");
+            fixture.executeQuery("UPDATE loans USING TIMESTAMP " + (2 * mask + 1) + " SET pages += " + storedValues
+                    + " WHERE id = 1");
+
+            fixture.executeQuery(formatCopy(2 * mask + 1, 999, values));
+
+            assertThat(fixture.selectValues("SELECT pages FROM loans"))
+                    .as("after %s", storedValues)
+                    .containsExactly(values);
+        }
     }
 
     @Test

@@ -11,7 +11,6 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.schema.Values;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -426,7 +425,6 @@ class FailedRequestIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[the first elements]")
     void importKeepsTheStoredOrderOfARepeatedListElement() {
         session.execute("CREATE TABLE k.detours (id int PRIMARY KEY, stops list<int>)");
         session.execute("UPDATE k.detours USING TIMESTAMP 10 SET stops += [0, 0, -1] WHERE id = 1");

@@ -1,18 +1,26 @@
 package io.rangeview.table.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Values;
+import io.rangeview.table.edit.ElementEditor.Element;
 import io.rangeview.table.row.Stamp;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +71,45 @@ final class CopiedElements {
                     new Candidates(stamp -> stamp.micros() == micros && StampOrigin.hasWriter(stamp.origin(), 0));
         }
         return storedCopies.takeElement(value, order);
+    }
+
+    /**
+     * Moves the new elements of a copy from the start of {@code elements} to the positions of their {@link CopyAlignment}.
+     *
+     * @param copyIndexes the arguments of {@link ListEditor#trackCopiedElement}
+     */
+    void moveNewElements(IntArrayList copyIndexes, Map<byte[], Element> elements) {
+        Candidates candidates = requireNonNull(allElements);
+        int[] storedIdentities = candidates.listIdentities();
+        CopyAlignment alignment = new CopyAlignment(storedIdentities);
+        IntArrayList identities = new IntArrayList();
+        IntArrayList newIndexes = new IntArrayList();
+        Map<Integer, Queue<Element>> newElementsByIdentity = new HashMap<>();
+        for (int index : copyIndexes.reversed()) {
+            Element element = index < 0 ? elements.remove(Values.encodeInt(index)) : null;
+            if (element != null) {
+                int identity = candidates.findIdentity(element.stamp().micros(), requireNonNull(element.value()));
+                newElementsByIdentity
+                        .computeIfAbsent(identity, _ -> new ArrayDeque<>(1))
+                        .add(element);
+                newIndexes.addInt(index);
+                identities.addInt(identity);
+                alignment.countElement(identity, false);
+            } else if (index >= 0) {
+                identities.addInt(storedIdentities[index]);
+                alignment.countElement(storedIdentities[index], true);
+            }
+        }
+        Iterator<Integer> freeIndexes = newIndexes.iterator();
+        for (int identity : identities) {
+            if (!alignment.matchNextElement(identity)) {
+                int index = freeIndexes.next();
+                int anchorIndex = alignment.getAnchorIndex();
+                elements.put(
+                        anchorIndex < 0 ? Values.encodeInt(index) : ListEditor.createCopyKey(anchorIndex, index),
+                        requireNonNull(newElementsByIdentity.get(identity)).remove());
+            }
+        }
     }
 
     /** Two appends with one {@code USING TIMESTAMP} are distinct, so only an element that a copy stored can match. */
@@ -120,6 +167,20 @@ final class CopiedElements {
                 tombstones.recordMatchedOriginal(value, order);
             }
             return index;
+        }
+
+        /** An identity is the first position in {@link #indexes} with that write time and value. */
+        int findIdentity(long micros, byte[] value) {
+            int position = findLowerBound(micros, value);
+            return position < indexes.length && compareElement(indexes[position], micros, value) == 0
+                    ? position
+                    : CopyAlignment.NO_IDENTITY;
+        }
+
+        int[] listIdentities() {
+            return IntStream.range(0, stored.getCount())
+                    .map(index -> findIdentity(stored.getStamp(index).micros(), stored.getValue(index)))
+                    .toArray();
         }
 
         private int findLowerBound(long micros, byte[] value) {

@@ -5,9 +5,13 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.row.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /** Edits a list for an entry of release 0.3.0 or earlier. It positions only an overtaken assignment, by {@link LaterListEdits}. */
 final class Format4ListEditor extends ListEditor {
+    /** The copied elements that were prepended since one last matched a stored element. */
+    private final IntArrayList prependedCopyIndexes = new IntArrayList();
+
     Format4ListEditor(Column column) {
         super(column);
     }
@@ -42,5 +46,21 @@ final class Format4ListEditor extends ListEditor {
             }
         }
         return removedElements;
+    }
+
+    /** New elements follow the nearest preceding one that is stored. */
+    @Override
+    void trackCopiedElement(int index) {
+        if (index < 0) {
+            prependedCopyIndexes.addInt(index);
+            return;
+        }
+        prependedCopyIndexes.forEachInt(newIndex -> {
+            Element element = elements.remove(Values.encodeInt(newIndex));
+            if (element != null) {
+                elements.put(createCopyKey(index, newIndex), element);
+            }
+        });
+        prependedCopyIndexes.clear();
     }
 }

@@ -31,9 +31,6 @@ abstract sealed class ListEditor extends ElementEditor permits Format4ListEditor
 
     private final CopyTombstones copyTombstones = new CopyTombstones();
 
-    /** The keys of the copied elements that were prepended since a copied element last matched a stored one. */
-    private final List<byte[]> prependedCopyKeys = new ArrayList<>(0);
-
     private @Nullable CopiedElements copiedElements;
     private @Nullable ListValueIndex valueIndex;
     private int removalCount;
@@ -47,6 +44,9 @@ abstract sealed class ListEditor extends ElementEditor permits Format4ListEditor
 
     /** Returns whether the write must not insert {@code value}, because a later one has removed it. */
     abstract boolean isRemovedLater(byte[] value, WriteOrder order);
+
+    /** Takes the elements of a copy from its last to its first. {@code index} is that of the stored match, or negative for a new element. */
+    abstract void trackCopiedElement(int index);
 
     @Override
     void loadElements(byte @Nullable [] value, ElementStamps stamps, long leaderTimeMicros) {
@@ -154,35 +154,33 @@ abstract sealed class ListEditor extends ElementEditor permits Format4ListEditor
                         && updates.getFirst().kind() != ElementUpdate.Kind.PREPEND);
     }
 
-    /** A copy arrives from its last element to its first. Its new elements follow the nearest preceding one that is stored. */
     private void prependElements(byte[] list, WriteOrder order, Stamp valueStamp) {
         for (byte[] value : type.decodeElements(list).reversed()) {
-            int storedIndex = matchStoredElement(value, order);
-            if (storedIndex == CopiedElements.NO_MATCH && isNewElement(value, order)) {
-                byte[] key = Values.encodeInt(- ++prependedCount);
-                putElement(key, value, order, valueStamp);
-                if (order.isCopy()) {
-                    prependedCopyKeys.add(key);
+            int index = matchStoredElement(value, order);
+            if (index == CopiedElements.NO_MATCH) {
+                if (!isNewElement(value, order)) {
+                    continue;
                 }
-            } else if (storedIndex != CopiedElements.NO_MATCH && order.isCopy()) {
-                moveCopiesAfter(storedIndex);
+                index = - ++prependedCount;
+                putElement(Values.encodeInt(index), value, order, valueStamp);
+            }
+            if (order.isCopy()) {
+                trackCopiedElement(index);
             }
         }
     }
 
-    private void moveCopiesAfter(int storedIndex) {
-        for (byte[] key : prependedCopyKeys) {
-            Element element = elements.remove(key);
-            if (element != null) {
-                elements.put(
-                        new ByteWriter(2 * Integer.BYTES)
-                                .writeInt(storedIndex)
-                                .writeRaw(key)
-                                .finishArray(),
-                        element);
-            }
-        }
-        prependedCopyKeys.clear();
+    /** Returns the key that puts the prepended element with {@code index} after the stored one with {@code storedIndex}. */
+    static byte[] createCopyKey(int storedIndex, int index) {
+        return new ByteWriter(2 * Integer.BYTES)
+                .writeInt(storedIndex)
+                .writeInt(index)
+                .finishArray();
+    }
+
+    /** Call it only after an element has matched. */
+    final CopiedElements getCopiedElements() {
+        return requireNonNull(copiedElements);
     }
 
     /** Returns the index of the stored element that {@code value} is a copy or the original of. */

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,9 @@ final class OrderedListEditor extends ListEditor {
     private Set<Long> laterRemovedHashes = Set.of();
     private final BitSet laterIndexes = new BitSet(0);
     private @Nullable Visible visible;
+
+    /** The arguments of {@link #trackCopiedElement}. */
+    private final IntArrayList copyIndexes = new IntArrayList();
 
     /** Whether the write loses to an assignment or deletion of the list, so that it has no effect on it. */
     private boolean isSuperseded;
@@ -180,10 +184,19 @@ final class OrderedListEditor extends ListEditor {
                 && laterRemovedHashes.contains(ListWrite.hashValue(type, value));
     }
 
+    @Override
+    void trackCopiedElement(int index) {
+        copyIndexes.addInt(index);
+    }
+
     /** @throws RequestException if the write is refused */
     @Override
     @Nullable
     Result buildResult() {
+        if (!copyIndexes.isEmpty() && copyIndexes.intStream().anyMatch(index -> index >= 0)) {
+            getCopiedElements().moveNewElements(copyIndexes, elements);
+            copyIndexes.clear();
+        }
         WriteOrder order = driverOrder;
         if (order == null || isSuperseded) {
             return super.buildResult();
