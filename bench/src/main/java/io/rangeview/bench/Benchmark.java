@@ -233,20 +233,22 @@ public final class Benchmark {
                 List.of());
     }
 
-    /** Reports progress for {@code duration}, and returns the statistics of each whole minute of it. */
+    /** Reports progress for {@code duration} or until the stop file exists, and returns the statistics of each whole minute of it. */
     private List<Minute> observePhase(String phaseName, Duration duration) {
         long startNanos = System.nanoTime();
         progressWindow.takeStatistics();
         minuteWindow.takeStatistics();
         CpuMeter serverMeter = new CpuMeter(servers);
         List<Minute> minutes = new ArrayList<>();
-        for (long elapsedSeconds = 1; elapsedSeconds <= duration.toSeconds(); elapsedSeconds++) {
+        boolean isFinished = !duration.isPositive();
+        for (long elapsedSeconds = 1; !isFinished; elapsedSeconds++) {
             Duration elapsed = Duration.ofSeconds(elapsedSeconds);
             Retries.sleepFor(elapsed.minusNanos(System.nanoTime() - startNanos));
             if (elapsed.toSecondsPart() == 0) {
                 minutes.add(new Minute(minuteWindow.takeStatistics()));
             }
-            if (elapsedSeconds % options.progressInterval().toSeconds() == 0 || elapsed.equals(duration)) {
+            isFinished = elapsed.equals(duration) || options.run().isStopRequested();
+            if (elapsedSeconds % options.progressInterval().toSeconds() == 0 || isFinished) {
                 reportProgress(phaseName, elapsedSeconds, serverMeter);
             }
         }

@@ -6,11 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** A CSV file with one client's statistics for each progress interval, stamped with the interval's end. */
 public final class TimelineFile {
     private static final String HEADER = "unix_seconds,phase,writes_per_second,write_p50_millis,write_p99_millis,"
-            + "write_max_millis,read_p99_millis,lag_p99_millis,lag_max_millis,error_count,refused_read_count\n";
+            + "write_max_millis,read_p99_millis,lag_p99_millis,lag_max_millis,error_count,refused_read_count,"
+            + "error_counts\n";
 
     private final Path path;
 
@@ -23,7 +25,7 @@ public final class TimelineFile {
     public void appendInterval(String phaseName, Statistics statistics) {
         String line = String.format(
                 Locale.ROOT,
-                "%.1f,%s,%.0f,%.2f,%.2f,%.2f,%.2f,%.2f,%.2f,%d,%d\n",
+                "%.1f,%s,%.0f,%.2f,%.2f,%.2f,%.2f,%.2f,%.2f,%d,%d,%s\n",
                 System.currentTimeMillis() / 1e3,
                 phaseName,
                 statistics.getWritesPerSecond(),
@@ -34,7 +36,10 @@ public final class TimelineFile {
                 statistics.viewLag().p99Millis(),
                 statistics.viewLag().maxMillis(),
                 statistics.getErrorCount(),
-                statistics.refusedReadCount());
+                statistics.refusedReadCount(),
+                statistics.errorCounts().entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + entry.getValue())
+                        .collect(Collectors.joining(";")));
         writeText(line, StandardOpenOption.APPEND);
     }
 

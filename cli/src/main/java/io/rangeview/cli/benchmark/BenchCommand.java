@@ -144,6 +144,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path timelineFile;
 
+    @Option(names = "--stop-file", paramLabel = "FILE", description = "End the measurement early once FILE exists.")
+    @Nullable
+    Path stopFile;
+
     @Option(
             names = "--client-count",
             paramLabel = "N",
@@ -216,6 +220,7 @@ public final class BenchCommand implements Callable<Integer> {
                         recordFile,
                         isResumed,
                         timelineFile,
+                        stopFile,
                         !areReadsSkipped,
                         !isFinalCheckSkipped),
                 rates.stream().map(Rate::parseRate).toList(),
