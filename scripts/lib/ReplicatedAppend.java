@@ -4,10 +4,10 @@ import module java.base;
  * Measures the floor of write latency on a set of machines: a replicated append, with no database and no TLS.
  *
  * <p>Every machine is a client, a leader and a follower. A client sends each record to a random other machine, which sends it to
- * two followers and replies once two of the three have synced it. One thread syncs all records that are waiting. The load
- * is an open loop, timed from its schedule.
+ * two followers in other failure domains (sites or racks) and replies once two of the three have synced it. One thread syncs
+ * all records that are waiting. The load is an open loop, timed from its schedule.
  *
- * <p>Usage, on all hosts at once: {@code java ReplicatedAppend.java LOG_FILE RATE SECONDS THIS_HOST HOST...}
+ * <p>Usage, on all hosts at once: {@code java ReplicatedAppend.java LOG_FILE RATE SECONDS THIS_HOST HOST/DOMAIN...}
  */
 final class ReplicatedAppend {
     private static final int PORT = 7900;
@@ -35,6 +35,7 @@ final class ReplicatedAppend {
     private record Proposal(int clientIndex, long requestId, long startNanos, AtomicInteger syncedCount) {}
 
     private final List<String> hosts;
+    private final List<String> domains;
     private final int ownIndex;
     private final OutputStream[] peerStreams;
     private final CountDownLatch connected = new CountDownLatch(1);
@@ -46,19 +47,22 @@ final class ReplicatedAppend {
     private final Queue<Long> leaderLatencies = new ConcurrentLinkedQueue<>();
     private volatile boolean isMeasuring;
 
-    private ReplicatedAppend(List<String> hosts, int ownIndex) {
+    private ReplicatedAppend(List<String> hosts, List<String> domains, int ownIndex) {
         this.hosts = hosts;
+        this.domains = domains;
         this.ownIndex = ownIndex;
         this.peerStreams = new OutputStream[hosts.size()];
     }
 
     public static void main(String[] arguments) throws Exception {
-        List<String> hosts = Stream.of(arguments).skip(4).toList();
-        if (hosts.size() < 3 || !hosts.contains(arguments[3])) {
+        List<String[]> machines = Stream.of(arguments).skip(4).map(text -> text.split("/")).toList();
+        List<String> hosts = machines.stream().map(fields -> fields[0]).toList();
+        List<String> domains = machines.stream().map(fields -> fields[1]).toList();
+        if (Set.copyOf(domains).size() < 3 || !hosts.contains(arguments[3])) {
             throw new IllegalArgumentException(
-                    "expected LOG_FILE RATE SECONDS THIS_HOST HOST..., with at least 3 hosts that include THIS_HOST");
+                    "expected LOG_FILE RATE SECONDS THIS_HOST HOST/DOMAIN..., with THIS_HOST and at least 3 domains");
         }
-        var probe = new ReplicatedAppend(hosts, hosts.indexOf(arguments[3]));
+        var probe = new ReplicatedAppend(hosts, domains, hosts.indexOf(arguments[3]));
         startThread(() -> probe.syncRecords(Path.of(arguments[0])));
         startThread(probe::acceptPeers);
         probe.connectToPeers();
@@ -82,7 +86,7 @@ final class ReplicatedAppend {
             if (isMeasuring) {
                 scheduledNanosByRequestId.put(requestId, scheduledNanos);
             }
-            sendMessage(drawPeers(1)[0], Kind.REQUEST, requestId);
+            sendMessage(drawPeers(1, index -> index != ownIndex)[0], Kind.REQUEST, requestId);
         }
     }
 
@@ -104,7 +108,7 @@ final class ReplicatedAppend {
         long proposalId = nextProposalId.getAndIncrement();
         proposalsById.put(proposalId, proposal);
         syncCallbacks.add(() -> countSyncedCopy(proposalId));
-        for (int followerIndex : drawPeers(2)) {
+        for (int followerIndex : drawPeers(2, index -> !domains.get(index).equals(domains.get(ownIndex)))) {
             sendMessage(followerIndex, Kind.APPEND, proposalId);
         }
     }
@@ -120,10 +124,10 @@ final class ReplicatedAppend {
         }
     }
 
-    private int[] drawPeers(int peerCount) {
+    private int[] drawPeers(int peerCount, IntPredicate isEligible) {
         return ThreadLocalRandom.current()
                 .ints(0, hosts.size())
-                .filter(index -> index != ownIndex)
+                .filter(isEligible)
                 .distinct()
                 .limit(peerCount)
                 .toArray();
