@@ -47,6 +47,16 @@ No run moved a replica or had a wrong answer. The gain of the last change was no
 node counts as slow while its base replicas copy their changes, so its views catch up from the other sites, which then serve each change twice. Letting those views wait for their own site was
 not built. It needs a bound for a base replica that cannot return.
 
+## On separate machines
+
+**The question:** does a node hold its share of the next target, 8,300 writes/s, with three sites 10 ms apart, through a site's loss and return?
+
+One machine cannot answer it. Nine nodes are the smallest cluster with the default witnesses and several nodes in each site. Their 75,000 writes/s need about 20 cores, the clients 9 more, and
+the delay proxy forwards a site's traffic in one Python thread. A killed process also keeps its page cache. Beside other work, `scripts/test-sites` met its idle targets (34.4 ms for a write
+at 30 ms), and refused writes at 4,500 a second before any fault.
+
+The smallest cluster that answers it has nine servers of 8 cores and six clients of 6.
+
 ## Wrong guesses
 
 - That view reads of 33 ms were the server's. The Python driver leaves Nagle's algorithm on, so a read waited in the client for the answer to the previous write on its connection.
