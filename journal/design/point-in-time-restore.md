@@ -27,6 +27,17 @@ that waited for locks for longer, and then a part that wrote a row which the del
 
 **A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. Taking the rows without the schema could lose the values of the dropped column, so such a time is refused.
 
+## Roles
+
+The first version let the archiver sample the roles into its memory. A pause, or a restart while the location was unreachable, lost the changes in between, and a restore brought a dropped role back.
+
+| Option | Verdict |
+| --- | --- |
+| Store only the time of the last change, and refuse the unobserved times | One `GRANT` during an outage would make all earlier times of the outage unrestorable |
+| Send the roles through every range's log, like the schema | A `GRANT` would need all ranges, and every replica would store the password hashes |
+| Keep each version of the roles in the metadata | Quadratic in a script of grants |
+| Keep an undo log in the metadata, with only the grants that changed | Chosen. It is trimmed with the image logs, and a round stores it with the current roles in one file |
+
 ## Other decisions
 
 | Question | Chosen | Rejected |

@@ -37,7 +37,6 @@ public final class ArchiveWorker implements JobWorker {
             attempt = new Attempt(driver, new Archiver(driver, ArchiveProgress.fromJob(job)));
             attempt.archiver().startCycles();
         }
-        attempt.archiver().recordRoles(metadata.roles());
         callback.accept(attempt.driver()
                 .progress()
                 .createArchiveReport(attempt.archiver().getProgress()));

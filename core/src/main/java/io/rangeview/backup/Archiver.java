@@ -13,7 +13,6 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.cluster.role.Role;
 import io.rangeview.runtime.ClusterClock;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -41,7 +40,6 @@ final class Archiver {
     private static final long TRIM_DELAY_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     private final Driver driver;
-    private final RoleHistory roles = new RoleHistory();
     private ArchiveProgress progress;
     private @Nullable SeriesWriter series;
 
@@ -60,10 +58,6 @@ final class Archiver {
 
     ArchiveProgress getProgress() {
         return progress;
-    }
-
-    void recordRoles(List<Role> currentRoles) {
-        driver.getDatabase().findClusterTimeMicros().ifPresent(nowMicros -> roles.recordRoles(nowMicros, currentRoles));
     }
 
     /** Runs until the driver's steps are cancelled. */
@@ -151,7 +145,7 @@ final class Archiver {
         if (writer == null) {
             return completedFuture(true);
         }
-        return writer.writeRound(roles).handle((_, failure) -> {
+        return writer.writeRound().handle((_, failure) -> {
             rethrowUnless(BackupException.Kind.GAP, failure);
             if (failure == null) {
                 progress = progress.withInterval(

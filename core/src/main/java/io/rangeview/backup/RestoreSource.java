@@ -12,6 +12,7 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.backup.task.Task;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.archive.ArchivedChange;
 import java.time.Instant;
@@ -80,7 +81,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                                     ? findCuts(driver, manifest, series, maxMicros, iteration + 1)
                                     : readSchema(driver, manifest, cuts)
                                             .thenCombine(
-                                                    readRoles(driver, manifest, round),
+                                                    readRoles(driver, round),
                                                     (schema, roles) ->
                                                             new RestoreSource(schema, roles, manifest.ranges(), cuts));
                         }));
@@ -127,16 +128,19 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                 }));
     }
 
-    private static CompletableFuture<List<Role>> readRoles(
-            Driver driver, Manifest manifest, ArchiveSeries.Round round) {
+    private static CompletableFuture<List<Role>> readRoles(Driver driver, ArchiveSeries.Round round) {
         BackupOptions options = driver.getOptions();
-        return round.roleChangeMicros().reversed().stream()
-                .filter(micros -> micros <= options.restoreTimeMicros())
-                .findFirst()
-                .map(micros -> driver.readJsonFile(
-                                ArchiveSeries.getRoleFileName(options.backupName(), micros),
-                                ArchiveSeries.RoleVersion.class)
-                        .thenApply(ArchiveSeries.RoleVersion::roles))
-                .orElseGet(() -> completedFuture(manifest.roles()));
+        String name = ArchiveSeries.getRoleFileName(options.backupName(), round.roleVersion());
+        return driver.readJsonFile(name, RoleHistory.Snapshot.class).thenApply(snapshot -> {
+            List<Role> roles = options.table() == null ? snapshot.findRoles(options.restoreTimeMicros()) : List.of();
+            if (roles == null) {
+                throw BackupException.createInvalid("the archive does not hold the roles of "
+                        + Instant.EPOCH.plus(options.restoreTimeMicros(), ChronoUnit.MICROS)
+                        + "; choose a time after "
+                        + Instant.ofEpochMilli(snapshot.history().startMillis())
+                        + ", or restore each table with --table");
+            }
+            return roles;
+        });
     }
 }

@@ -9,13 +9,9 @@ import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.backup.task.Task;
-import io.rangeview.cluster.role.Role;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,7 +24,7 @@ final class SeriesWriter {
     private final String backupName;
     private final List<ArchiveCursor> cursors;
     private final BitSet checkedRanges = new BitSet();
-    private final SortedSet<Long> roleChangeMicros;
+    private long roleVersion;
     private ArchiveSeries.RoundName lastRound;
 
     private SeriesWriter(
@@ -37,7 +33,7 @@ final class SeriesWriter {
         this.backupName = backupName;
         this.lastRound = lastRound;
         this.cursors = new ArrayList<>(content.cursors());
-        this.roleChangeMicros = new TreeSet<>(content.roleChangeMicros());
+        this.roleVersion = content.roleVersion();
     }
 
     static SeriesWriter startSeries(Driver driver, String backupName, Manifest manifest) {
@@ -46,7 +42,7 @@ final class SeriesWriter {
                 backupName,
                 new ArchiveSeries.RoundName(0, manifest.timeMicros(), manifest.timeMicros()),
                 new ArchiveSeries.Round(
-                        manifest.ranges().stream().map(ArchiveCursor::fromImage).toList(), List.of()));
+                        manifest.ranges().stream().map(ArchiveCursor::fromImage).toList(), 0));
     }
 
     /** Continues {@code series}, which has a round. */
@@ -65,7 +61,7 @@ final class SeriesWriter {
     }
 
     /** Fails with kind {@code GAP} if the series cannot continue. After another failure, the next round keeps the ranges that this one has copied. */
-    CompletableFuture<?> writeRound(RoleHistory roles) {
+    CompletableFuture<?> writeRound() {
         long nowMicros = driver.getClusterTimeMicros();
         driver.progress().clearFinishedRanges();
         var copy = new RangeTasks(driver, cursors.size(), driver::listReachableReplicas, this::createCopyTask, true);
@@ -76,7 +72,7 @@ final class SeriesWriter {
                 }))
                 .thenCompose(_ -> findMinUnarchivedMicros())
                 .thenCompose(minMicros ->
-                        writeRoles(roles).thenCompose(_ -> writeRoundFile(Math.min(nowMicros, minMicros - 1))));
+                        writeRoles().thenCompose(_ -> writeRoundFile(Math.min(nowMicros, minMicros - 1))));
     }
 
     private Task createCopyTask(int range) {
@@ -102,17 +98,16 @@ final class SeriesWriter {
                         .orElseThrow());
     }
 
-    private CompletableFuture<Boolean> writeRoles(RoleHistory roles) {
-        Map<Long, List<Role>> versions = roles.listVersionsSince(lastRound.startMicros());
-        versions.keySet().removeAll(roleChangeMicros);
+    private CompletableFuture<Void> writeRoles() {
         return driver.steps()
-                .runForEach(
-                        List.copyOf(versions.entrySet()),
-                        1,
-                        version -> writeJsonFile(
-                                        ArchiveSeries.getRoleFileName(backupName, version.getKey()),
-                                        new ArchiveSeries.RoleVersion(version.getValue()))
-                                .thenRun(() -> roleChangeMicros.add(version.getKey())));
+                .awaitResult(driver.environment().metadataService().readRoleHistory())
+                .thenCompose(snapshot -> {
+                    long version = snapshot.history().version();
+                    return version == roleVersion
+                            ? CompletableFuture.allOf()
+                            : writeJsonFile(ArchiveSeries.getRoleFileName(backupName, version), snapshot)
+                                    .thenRun(() -> roleVersion = version);
+                });
     }
 
     private CompletableFuture<Void> writeRoundFile(long endMicros) {
@@ -121,9 +116,7 @@ final class SeriesWriter {
                     "the cluster time or an unfinished logged batch precedes backup " + backupName);
         }
         var round = new ArchiveSeries.RoundName(lastRound.number() + 1, lastRound.startMicros(), endMicros);
-        return writeJsonFile(
-                        round.getFileName(backupName),
-                        new ArchiveSeries.Round(List.copyOf(cursors), List.copyOf(roleChangeMicros)))
+        return writeJsonFile(round.getFileName(backupName), new ArchiveSeries.Round(List.copyOf(cursors), roleVersion))
                 .thenRun(() -> lastRound = round);
     }
 

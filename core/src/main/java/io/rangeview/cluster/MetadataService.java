@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.cluster.role.RoleSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +27,9 @@ public interface MetadataService {
 
     /** Returns metadata that holds every command completed before this call, or fails with {@code TimeoutException}. */
     CompletableFuture<ClusterMetadata> readLatest();
+
+    /** As {@link #readLatest}, for the roles and their history. Fails unless an archive job is unfinished. */
+    CompletableFuture<RoleHistory.Snapshot> readRoleHistory();
 
     /** Returns the roles by which to authorize a request. They are at least as new as those of {@link #getMetadata}. */
     default RoleSnapshot getRoles() {

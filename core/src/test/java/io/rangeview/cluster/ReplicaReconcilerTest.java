@@ -3,6 +3,7 @@ package io.rangeview.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.raft.Membership;
 import io.rangeview.schema.Schema;
 import io.rangeview.simulation.SimulatedDisk;
@@ -163,6 +164,11 @@ class ReplicaReconcilerTest {
         public CompletableFuture<CommandResult> submit(MetadataCommand command) {
             commands.add(command);
             return CompletableFuture.completedFuture(CommandResult.ACCEPTED);
+        }
+
+        @Override
+        public CompletableFuture<RoleHistory.Snapshot> readRoleHistory() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

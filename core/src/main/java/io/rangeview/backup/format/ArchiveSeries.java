@@ -1,6 +1,5 @@
 package io.rangeview.backup.format;
 
-import io.rangeview.cluster.role.Role;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +29,9 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
      * The content of a round.
      *
      * @param cursors by range index
-     * @param roleChangeMicros the times of the series' {@link RoleVersion} files, oldest first
+     * @param roleVersion names the file with the roles and their history, which reaches back beyond the previous round
      */
-    public record Round(List<ArchiveCursor> cursors, List<Long> roleChangeMicros) {}
-
-    /** All roles after a change. */
-    public record RoleVersion(List<Role> roles) {}
+    public record Round(List<ArchiveCursor> cursors, long roleVersion) {}
 
     public static String getDirectory(String backupName) {
         return "archive/" + backupName;
@@ -45,8 +41,8 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
         return "changes/" + backupName + "/" + range;
     }
 
-    public static String getRoleFileName(String backupName, long timeMicros) {
-        return getDirectory(backupName) + "/" + timeMicros + ".roles";
+    public static String getRoleFileName(String backupName, long roleVersion) {
+        return getDirectory(backupName) + "/" + roleVersion + ".roles";
     }
 
     public static CompletableFuture<ArchiveSeries> listRounds(

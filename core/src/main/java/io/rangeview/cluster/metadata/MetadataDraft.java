@@ -6,9 +6,11 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,10 +49,12 @@ final class MetadataDraft {
     boolean isChanged;
 
     private final ClusterMetadata original;
+    private final @Nullable RoleHistory originalRoleHistory;
     private final List<Long> unreachableNodeIds;
 
     MetadataDraft(MetadataState state, MetadataEntry entry) {
         original = state.metadata();
+        originalRoleHistory = state.roleHistory();
         formatVersion = entry.formatVersion();
         timeMillis = entry.timeMillis();
         unreachableNodeIds = entry.unreachableNodeIds();
@@ -115,12 +119,26 @@ final class MetadataDraft {
     }
 
     MetadataState toState() {
+        ClusterMetadata metadata = isChanged ? getMetadata() : original;
         return new MetadataState(
-                isChanged ? getMetadata() : original,
+                metadata,
                 sessions,
                 nextJobId,
                 nextMemberNumber,
                 lastBackgroundRepairMillis,
-                statementHistory);
+                statementHistory,
+                computeRoleHistory(metadata));
+    }
+
+    private @Nullable RoleHistory computeRoleHistory(ClusterMetadata metadata) {
+        Job archive = metadata.findArchiveJob();
+        if (archive == null) {
+            return null;
+        }
+        return originalRoleHistory == null
+                ? new RoleHistory(metadata.version(), timeMillis, List.of())
+                : originalRoleHistory
+                        .withChanges(metadata.version(), timeMillis, original.roles(), metadata.roles())
+                        .withoutChangesBefore(ArchiveProgress.fromJob(archive).trimMicros());
     }
 }

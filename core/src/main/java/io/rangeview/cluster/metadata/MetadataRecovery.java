@@ -93,7 +93,8 @@ public final class MetadataRecovery {
                 state.nextJobId(),
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
-                state.statementHistory());
+                state.statementHistory(),
+                state.roleHistory());
         file.write(new MetadataSnapshot(
                         epoch,
                         new AppliedPosition(old.index(), old.term(), membership),
@@ -112,7 +113,8 @@ public final class MetadataRecovery {
                 state.nextJobId(),
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
-                state.statementHistory());
+                state.statementHistory(),
+                state.roleHistory());
         file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryHistory())
                 .toBytes());
     }

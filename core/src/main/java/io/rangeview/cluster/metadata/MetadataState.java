@@ -1,5 +1,6 @@
 package io.rangeview.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
@@ -46,6 +47,7 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,7 @@ import org.jspecify.annotations.Nullable;
  * @param sessions by node id
  * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
  * @param statementHistory null until a statement is recorded
+ * @param roleHistory null unless an archive job is unfinished
  */
 record MetadataState(
         ClusterMetadata metadata,
@@ -66,7 +69,8 @@ record MetadataState(
         long nextJobId,
         int nextMemberNumber,
         long lastBackgroundRepairMillis,
-        @Nullable StatementHistory statementHistory) {
+        @Nullable StatementHistory statementHistory,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RoleHistory roleHistory) {
 
     static MetadataState createFounding(
             ClusterIdentity identity, NodeInfo founder, List<Role> roles, FeatureState features) {
@@ -84,7 +88,7 @@ record MetadataState(
                 features,
                 identity.initialReplicaLayout(),
                 null);
-        return new MetadataState(metadata, Map.of(), 1, 2, 0, null);
+        return new MetadataState(metadata, Map.of(), 1, 2, 0, null, null);
     }
 
     /** Returns this state with another range map and the same version. */
@@ -103,7 +107,13 @@ record MetadataState(
                 metadata.replicaLayout(),
                 metadata.preferredSite());
         return new MetadataState(
-                newMetadata, sessions, nextJobId, nextMemberNumber, lastBackgroundRepairMillis, statementHistory);
+                newMetadata,
+                sessions,
+                nextJobId,
+                nextMemberNumber,
+                lastBackgroundRepairMillis,
+                statementHistory,
+                roleHistory);
     }
 
     Session getSession(long nodeId) {

@@ -8,6 +8,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.replication.RaftHost;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -190,6 +192,22 @@ public final class ReplicatedMetadataService implements MetadataService {
         CompletableFuture<ClusterMetadata> future = new CompletableFuture<>();
         runtime.loop().execute(() -> reader.startRead(future));
         return future;
+    }
+
+    @Override
+    public CompletableFuture<RoleHistory.Snapshot> readRoleHistory() {
+        return readLatest()
+                .thenApplyAsync(
+                        _ -> {
+                            MetadataState state =
+                                    Objects.requireNonNull(replica.getApplied()).state();
+                            if (state.roleHistory() == null) {
+                                throw new IllegalStateException(
+                                        "the roles have no history, because the archive job has ended");
+                            }
+                            return new RoleHistory.Snapshot(state.metadata().roles(), state.roleHistory());
+                        },
+                        runtime.loop());
     }
 
     @Override

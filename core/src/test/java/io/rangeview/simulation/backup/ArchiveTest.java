@@ -27,6 +27,7 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
@@ -34,12 +35,12 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -48,6 +49,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTest {
     private static final long IMAGE_LOG_MAX_BYTES = 2 << 20;
+    private static final int BATCH_ROLE_COUNT = 200;
 
     private final ShipmentCluster cluster = new ShipmentCluster(
             1,
@@ -256,7 +260,6 @@ class ArchiveTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[role that was dropped before the restored time]")
     void restoresRolesOfTimeAtWhichArchiveWasPaused() {
         submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), false)));
         long jobId = startArchive(cluster);
@@ -271,6 +274,48 @@ class ArchiveTest {
         assertThat(getMetadata(cluster).findRole("former"))
                 .as("role that was dropped before the restored time")
                 .isNull();
+    }
+
+    @Test
+    void restoresRolesOfTimeBeforeRestartDuringOutageOfLocation() {
+        var grant = new Grant(Permission.READ, Shipments.KEYSPACE, "shipments");
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), false)));
+        startArchive(cluster);
+        cluster.getCluster().getBackupStorage().setFailing(true);
+        submitCommand(cluster, new MetadataCommand.DropRole("former"));
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("current", null, List.of(grant), false)));
+        long timeMicros = markTime(cluster);
+        changeSchema(cluster, getMetadata(cluster).schema().withTables(List.of()));
+        submitCommand(cluster, new MetadataCommand.DropRole("current"));
+        cluster.getMachines().forEach(Machine::crash);
+        cluster.getMachines().forEach(Machine::start);
+        cluster.runFor(Duration.ofMinutes(2));
+        cluster.getCluster().getBackupStorage().setFailing(false);
+        cluster.runFor(Duration.ofMinutes(2));
+
+        restoreAllWithoutViews(timeMicros);
+
+        assertThat(getMetadata(cluster).roles()).extracting(Role::name).containsExactly("current");
+        assertThat(getMetadata(cluster).findRole("current").grants()).containsExactly(grant);
+    }
+
+    @Test
+    void restoresOnlySingleTablesOfTimeWhoseRoleChangesExceededLimit() {
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        long timeMicros = writeAndMark(5, 1);
+        for (int changeCount = 0; changeCount <= RoleHistory.MAX_CHANGE_COUNT; changeCount += 2 * BATCH_ROLE_COUNT) {
+            submitForEachName(name -> new MetadataCommand.CreateRole(new Role(name, null, List.of(), false)));
+            submitForEachName(MetadataCommand.DropRole::new);
+        }
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+
+        assertMarkedTimesAreRestored();
+        var options = new BackupOptions(
+                ArchiveFixtures.LOCATION, listBackupNames(cluster).getFirst(), null, null, true, timeMicros, 0);
+        assertThat(BackupFixtures.awaitJob(cluster, BackupFixtures.startJob(cluster, JobKind.RESTORE, options))
+                        .failure())
+                .contains("the archive does not hold the roles of");
     }
 
     @Test
@@ -307,6 +352,14 @@ class ArchiveTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(log.findEnd()).isNull();
+    }
+
+    private void submitForEachName(Function<String, MetadataCommand> commandFactory) {
+        cluster.waitFor(cluster.call(
+                cluster.getMachine(0),
+                node -> CompletableFuture.allOf(IntStream.range(0, BATCH_ROLE_COUNT)
+                        .mapToObj(index -> node.getMetadataService().submit(commandFactory.apply("role" + index)))
+                        .toArray(CompletableFuture<?>[]::new))));
     }
 
     private long writeAndMark(int rowCount, int driver) {

@@ -19,6 +19,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.Database;
 import io.rangeview.memory.MemoryAccounts;
@@ -197,6 +198,11 @@ final class FakeNode implements AdministeredNode, MetadataService {
         }
         commands.add(command);
         return completedFuture(new CommandResult(true, "", getMetadata().jobs().size()));
+    }
+
+    @Override
+    public CompletableFuture<RoleHistory.Snapshot> readRoleHistory() {
+        throw new UnsupportedOperationException();
     }
 
     @Override
