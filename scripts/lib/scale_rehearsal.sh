@@ -118,7 +118,7 @@ rehearse_test() {
   mapfile -t all_servers < <(seq "$HOST_COUNT")
   start_cluster "${@:3}"
 
-  start_traffic events --warm-up-seconds 20 --seconds 3600 --lag-samples 100000 --no-final-check
+  start_traffic faults --warm-up-seconds 20 --seconds 3600 --lag-samples 100000 --no-final-check
   sleep 10
   run_on_client 0 skip-write "$address_prefix.3"
   sleep 10
@@ -133,5 +133,5 @@ rehearse_test() {
   start_traffic final --warm-up-seconds 3 --seconds 5
   wait_for_traffic
   run_on_client 0 repair --dry-run
-  "$project_directory/scripts/scale-report" "$directory/results" --plot events "$directory/results/events.svg"
+  "$project_directory/scripts/scale-report" "$directory/results" --plot faults "$directory/results/faults.svg"
 }
