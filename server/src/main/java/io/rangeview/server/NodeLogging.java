@@ -22,7 +22,7 @@ final class NodeLogging {
 
     private final LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
 
-    NodeLogging(String level) {
+    NodeLogging() {
         context.reset();
         PatternLayoutEncoder encoder = new PatternLayoutEncoder();
         encoder.setContext(context);
@@ -47,6 +47,9 @@ final class NodeLogging {
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.WARN);
         root.addAppender(queue);
+    }
+
+    void setLevel(String level) {
         context.getLogger("io.rangeview").setLevel(Level.toLevel(level));
     }
 

@@ -20,17 +20,18 @@ public final class NodeMain {
             if (arguments.length != 1) {
                 throw new ConfigurationException("expected one argument, the configuration file");
             }
-            runProcess(ConfigurationFile.readConfiguration(Path.of(arguments[0])));
+            // Reading the configuration initializes Netty, whose debug messages an unconfigured logger would print.
+            NodeLogging logging = new NodeLogging();
+            runProcess(ConfigurationFile.readConfiguration(Path.of(arguments[0])), logging);
         } catch (ConfigurationException exception) {
             System.err.println("rangeview: " + exception.getMessage());
             System.exit(NodeSupervisor.EXIT_INVALID_CONFIGURATION);
         }
     }
 
-    private static void runProcess(NodeConfiguration configuration) {
-
+    private static void runProcess(NodeConfiguration configuration, NodeLogging logging) {
         System.setProperty("io.netty.leakDetection.level", "disabled");
-        NodeLogging logging = new NodeLogging(configuration.logLevel());
+        logging.setLevel(configuration.logLevel());
         if (configuration.memory().defersHugePages()) {
             HugePages.disableUntilProcessGrows();
         }
