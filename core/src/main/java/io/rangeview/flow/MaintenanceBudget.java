@@ -94,7 +94,9 @@ public final class MaintenanceBudget {
     }
 
     private void addChunkAfterPause(MaintenanceBucket.Chunk chunk, long deadlineNanos) {
-        if (pause.isPaused() && runtime.getNowNanos() - deadlineNanos < 0) {
+        if (pause.isPaused()
+                && chunk.priority() != MaintenancePriority.SECOND_COPY
+                && runtime.getNowNanos() - deadlineNanos < 0) {
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> addChunkAfterPause(chunk, deadlineNanos));
             return;
         }

@@ -4,7 +4,10 @@ import static io.rangeview.flow.ServiceLimits.VIEW_LAG_NANOS;
 
 /** The kinds of work that share a node's {@link MaintenanceBudget}, most urgent first. */
 public enum MaintenancePriority {
-    /** Copies that restore a replica.  */
+    /** The copy of a range's only live replica. The range refuses writes until it ends, which is worse than slow requests. */
+    SECOND_COPY(0),
+
+    /** Other copies that restore a replica. */
     RESTORE(0),
 
     /** Builds and rebuilds of views, and deletes that a client waits for. */

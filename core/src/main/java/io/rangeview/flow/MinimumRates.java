@@ -6,7 +6,7 @@ import java.time.Duration;
  * The bytes a second that maintenance gets on an overloaded node, so that it meets its deadline there too.
  *
  * @param restoreRate for {@link MaintenancePriority#RESTORE}
- * @param scanRate for all other work
+ * @param scanRate for less urgent work
  */
 public record MinimumRates(double restoreRate, double scanRate) {
     /** The rates of a node that meets its deadlines with less. */
@@ -38,7 +38,11 @@ public record MinimumRates(double restoreRate, double scanRate) {
     }
 
     double getRate(MaintenancePriority priority) {
-        return priority == MaintenancePriority.RESTORE ? restoreRate : scanRate;
+        return switch (priority) {
+            case SECOND_COPY -> MaintenanceBucket.INITIAL_BYTES_PER_SECOND;
+            case RESTORE -> restoreRate;
+            case REBUILD, SCRUB -> scanRate;
+        };
     }
 
     private static double computeRate(double costBytes, Duration deadline, double minRate) {

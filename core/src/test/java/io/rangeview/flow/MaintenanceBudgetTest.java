@@ -81,6 +81,16 @@ final class MaintenanceBudgetTest {
     }
 
     @Test
+    void neitherPausesNorSlowsASecondCopyOnANodeThatAlwaysLags() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        recordLaggingWrites();
+        copyChunks(budget, MaintenancePriority.SECOND_COPY);
+
+        assertThat(measureBytesPerSecond(MaintenancePriority.SECOND_COPY)).isCloseTo(256 * MIB, withinPercentage(5));
+    }
+
+    @Test
     void limitsTheMinimumRatesOfALargeNodeWithoutRackNeighbours() {
         assertThat(MinimumRates.computeRates(2L << 40, 1).restoreRate()).isEqualTo(256.0 * MIB);
         assertThat(MinimumRates.computeRates(1L << 30, 1)).isEqualTo(MinimumRates.SMALL_NODE);

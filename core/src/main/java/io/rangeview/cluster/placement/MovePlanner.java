@@ -355,7 +355,8 @@ final class MovePlanner {
         incomingCounts.merge(targetId, diskBudget.getWeight(transfer.range()), Integer::sum);
         int slot = selectSlot(placement, sourceId);
         ReplicaMove move = new ReplicaMove(sourceId, targetId, slot, ReplicaMove.Step.COPYING, reason);
-        if (learnerCounts.merge(targetId, 1, Integer::sum) > maxMovesPerReceiver && !move.addsSecondReplica()) {
+        boolean refusesWrites = move.addsSecondReplica() || hasSingleCopy(placement, Duration.ZERO);
+        if (learnerCounts.merge(targetId, 1, Integer::sum) > maxMovesPerReceiver && !refusesWrites) {
             hasWaitingTransfer = true;
             return;
         }

@@ -2,7 +2,9 @@ package io.rangeview.table.replica;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.flow.MaintenanceBudget;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
@@ -36,6 +38,16 @@ public record ReplicaEnvironment(
         DiskReservations disk) {
     ClusterMetadata getMetadata() {
         return metadataSupplier.get();
+    }
+
+    MaintenancePriority getSnapshotPriority(int range) {
+        RangePlacement placement = getMetadata().ranges().get(range);
+        long liveReplicaCount = placement.replicas().stream()
+                .filter(nodeId -> nodeId == runtime.nodeId() || transport.isReachable(nodeId))
+                .count();
+        return liveReplicaCount == 1 && !placement.witnesses().isEmpty()
+                ? MaintenancePriority.SECOND_COPY
+                : MaintenancePriority.RESTORE;
     }
 
     /** Returns this shard's account of {@code use}. */

@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.runtime.LimitedWorkerPool;
@@ -258,14 +259,23 @@ public final class ReplicaHost {
         durabilityTracker.flushStore();
     }
 
+    /** Each priority has its own limit, so that a range that refuses writes waits for no other copy. */
     void startSnapshotTransfers() {
+        startSnapshotTransfers(MaintenancePriority.SECOND_COPY);
+        startSnapshotTransfers(MaintenancePriority.RESTORE);
+    }
+
+    private void startSnapshotTransfers(MaintenancePriority priority) {
         List<SnapshotReceiver> idleReceivers = new ArrayList<>();
         int transferCount = 0;
         for (RangeMember member : members.values()) {
             SnapshotReceiver receiver = member.getReceiver();
-            if (receiver != null && receiver.isTransferring()) {
+            if (receiver == null || receiver.getPriority() != priority) {
+                continue;
+            }
+            if (receiver.isTransferring()) {
                 transferCount++;
-            } else if (receiver != null && receiver.needsTransfer()) {
+            } else if (receiver.needsTransfer()) {
                 idleReceivers.add(receiver);
             }
         }

@@ -343,9 +343,7 @@ final class SnapshotReceiver {
             } else if (stored.isPauseRequired()) {
                 postponeTransfer();
             } else {
-                environment
-                        .maintenanceBudget()
-                        .paceRead(MaintenancePriority.RESTORE, chunk.countBytes(), 0, acknowledgement);
+                environment.maintenanceBudget().paceRead(getPriority(), chunk.countBytes(), 0, acknowledgement);
             }
         });
     }
@@ -354,9 +352,7 @@ final class SnapshotReceiver {
         runFileTask(writer, writer::installNextPart, step -> {
             if (step.installedState() == null) {
                 long costBytes = step.checkedBytes() / CHECKED_BYTES_PER_COST_BYTE;
-                environment
-                        .maintenanceBudget()
-                        .paceRead(MaintenancePriority.RESTORE, costBytes, 0, () -> installFiles(writer));
+                environment.maintenanceBudget().paceRead(getPriority(), costBytes, 0, () -> installFiles(writer));
             } else {
                 endTransfer(Stage.ENDED);
                 environment.counters().increment(Counters.Counter.FILE_SNAPSHOTS);
@@ -392,7 +388,11 @@ final class SnapshotReceiver {
     }
 
     private void paceWrite(long byteCount, int rowCount, Runnable next) {
-        environment.maintenanceBudget().paceWrite(MaintenancePriority.RESTORE, store, byteCount, rowCount, next);
+        environment.maintenanceBudget().paceWrite(getPriority(), store, byteCount, rowCount, next);
+    }
+
+    MaintenancePriority getPriority() {
+        return environment.getSnapshotPriority(member.getKeyspace().range());
     }
 
     /** Runs the tasks one at a time, in the order of the calls. Once the receiver has ended, it starts none. */

@@ -6,7 +6,6 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.codec.ByteReader;
-import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.raft.Membership;
@@ -380,7 +379,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             environment
                     .maintenanceBudget()
                     .paceRead(
-                            MaintenancePriority.RESTORE,
+                            environment.getSnapshotPriority(request.range()),
                             chunk.byteCount(),
                             next.rowCount(),
                             () -> callback.accept(chunk));

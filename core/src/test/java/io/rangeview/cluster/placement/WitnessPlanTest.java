@@ -79,6 +79,17 @@ class WitnessPlanTest {
     }
 
     @Test
+    void startsAllSecondCopiesAtOnce() {
+        cluster = new MetadataFixture("abcabcabc", 1024, TWO_WITNESSES);
+        long singleCopyCount = countRangesOn(stopTwoReplicas());
+        assertThat(singleCopyCount).isGreaterThan(7L * MetadataFixture.MAX_MOVES_PER_RECEIVER);
+
+        cluster.runPlanner();
+
+        assertThat(cluster.listMoves()).hasSize((int) singleCopyCount);
+    }
+
+    @Test
     void takesAnyRackForTheSecondCopy() {
         cluster = new MetadataFixture("abccccc", 1, TWO_WITNESSES);
         List<Long> downIds = stopTwoReplicas();
