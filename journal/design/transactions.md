@@ -25,6 +25,16 @@ single write to another row could so appear in reverse order. The serializabilit
 
 That also replaced a rule that made waiting reads wait for passed parts. It missed a read that was delayed between its wait and its snapshot.
 
+**A queued write between two parts.** Seed 312 of `mixed_sites` was not serializable. A write to rows A and B was queued, then a part for B arrived, and then a higher part with a condition on A.
+That tested A at once, since no lower part locked it, and failed. The write then ran before the part for B. So the failed condition saw an effect that followed the lower batch in another partition, but not the
+write that preceded that batch. A committed part that passed a stalled one could close the same cycle, with lasting values; `TransactionTest` has both.
+
+| Option | Verdict |
+| --- | --- |
+| A part waits for the earlier writes to its rows | Deadlocks: the write can wait for a part whose final rank is higher |
+| A passed write moves behind all lower parts | Starves under a stream of failing conditions, and needs stored state |
+| A part waits while a write to its rows is queued before a lower part | Chosen. It still waits only for lower ranks |
+
 **The time of a batch.** A batch kept the time of its start, also where it followed a later write. A [late write](overtaken-writes.md) of that write's client compares
 times, so it took the batch for older than its overtake, and replaced the batch's value in one partition. A part that follows a later time now votes for the leader's, and a queued write
 takes a time before the parts behind it. Always taking the leader's time would cost every batch a confirmation.

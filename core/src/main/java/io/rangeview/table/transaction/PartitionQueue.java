@@ -69,7 +69,7 @@ public final class PartitionQueue {
             return committedPart;
         }
         for (Intent part : confirmedParts) {
-            if (!overlapsLowerPart(part) && !isDelayed.test(part)) {
+            if (!awaitsLowerPart(part) && !isDelayed.test(part)) {
                 return part;
             }
         }
@@ -185,10 +185,10 @@ public final class PartitionQueue {
     /** Passes the stalled parts, and those that wait for their locks. */
     private @Nullable Intent findApplicablePart(long nowMicros, Predicate<Intent> isDelayed) {
         for (Intent part : parts) {
-            if (part.getStage() == Stage.COMMITTED && !overlapsLowerPart(part) && !isDelayed.test(part)) {
+            if (part.getStage() == Stage.COMMITTED && !awaitsLowerPart(part) && !isDelayed.test(part)) {
                 return part;
             }
-            if (!isStalled(part, nowMicros) && !overlapsLowerPart(part)) {
+            if (!isStalled(part, nowMicros) && !awaitsLowerPart(part)) {
                 return null;
             }
         }
@@ -210,13 +210,16 @@ public final class PartitionQueue {
         return false;
     }
 
-    private boolean overlapsLowerPart(Intent part) {
+    /** A queued write precedes the parts that arrived after it. So {@code part} must not run before both the write and such a lower part. */
+    private boolean awaitsLowerPart(Intent part) {
+        long maxIndex = 0;
         for (Intent lowerPart : parts.headSet(part, false)) {
             if (lowerPart.overlapsIntent(part)) {
                 return true;
             }
+            maxIndex = Math.max(maxIndex, lowerPart.index());
         }
-        return false;
+        return maxIndex > 0 && writesByIndex.headMap(maxIndex).values().stream().anyMatch(part::overlapsIntent);
     }
 
     private static boolean mayPrecede(Intent other, Intent part) {

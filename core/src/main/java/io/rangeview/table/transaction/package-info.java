@@ -27,7 +27,7 @@
  * <ul>
  *   <li>T1. A partition applies its parts in the order of their final ranks ({@link io.rangeview.table.transaction.PartitionQueue}).
  *       A stored rank is a lower bound of the final one, so a part waits while an intent has a lower rank, unless that is stalled
- *       and locks other rows. Transactions without
+ *       and neither it nor a write queued before it locks the same rows. Transactions without
  *       conditions therefore share their locks, and any number of them proceed at once on one row.
  *   <li>T2. Every part has stored the final rank before the decision. So a part that is prepared later ranks higher.
  *   <li>T3. There is no deadlock. A part waits only for lower ranks, and no part waits for a queued write.

@@ -260,6 +260,50 @@ final class TransactionTest {
     }
 
     @Test
+    void failedConditionThatSeesABatchAlsoSeesTheWriteQueuedBeforeIt() {
+        queueWriteBeforeBatch();
+        var conditional = ranges.startTransaction(
+                requireDepot(setDepot(1, "a"), "other"), requireDepot(setDepot(0, "a"), "other"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP + 1, DEPOT)).isEqualTo("batch");
+        assertThat(conditional.join().failuresByPartIndex().values())
+                .map(failure -> failure.rows().getFirst().getFirst())
+                .containsExactly(Values.encodeText("batch"), Values.encodeText("write"));
+    }
+
+    @Test
+    void batchDoesNotPassAStalledPartAndTheWriteQueuedBeforeIt() {
+        queueWriteBeforeBatch();
+        ranges.startTransaction(setDepot(1, "last"), setDepot(0, "last"));
+        ranges.runFor(Duration.ofMillis(1200), isOfAttempt(2));
+        ranges.deliverAll(isOfAttempt(0));
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP + 1, DEPOT)).isEqualTo("batch");
+        assertThat(readDepots()).containsExactly("last", "last");
+    }
+
+    /** Range 0 gets an undecided part, a write that waits for it, and a part of a batch that is applied in range 1. */
+    private void queueWriteBeforeBatch() {
+        ranges.write(setDepot(0, "old"));
+        ranges.startTransaction(setDepot(2, "x"), createWrite(0, WriteTimestamp.NONE, update(STOP + 2, DEPOT, "x")));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.write(createWrite(
+                0,
+                WriteTimestamp.NONE,
+                update(STOP, DEPOT, "write"),
+                update(STOP + 1, DEPOT, "write"),
+                update(STOP + 2, DEPOT, "write")));
+        ranges.startTransaction(
+                setDepot(1, "batch"), createWrite(0, WriteTimestamp.NONE, update(STOP + 1, DEPOT, "batch")));
+        ranges.deliverAll(
+                isOfAttempt(1).and(isRequest(Commit.class).and(isInRange(0)).negate()));
+        assertThat(readDepots()).containsExactly("old", "batch");
+    }
+
+    @Test
     void rangeDeleteLocksItsIntervalOnly() {
         RowOperation deletion = new RowOperation.DeleteRange(
                 new KeyRange(ScriptedRanges.getRowKey(1, 5), ScriptedRanges.getRowKey(1, 8)));
