@@ -12,10 +12,13 @@ The Python driver resends any statement after a broken connection, and only its 
 | --- | --- |
 | Never test for a resend, as in Cassandra | A node's death counts its requests in flight twice |
 | Always test, as for other writes | Ordinary increments time out by coincidence |
-| Chosen: apply a suspected resend, unless it was delayed or a peer has just failed | Below. A resend after a broken client connection alone can count twice |
+| Apply a suspected resend, unless it was delayed or a peer has just failed | The first version. 20 increments whose connections a proxy broke were stored as 40 |
+| Chosen: [challenge](late-attempts.md) a suspected resend | A resend has used the driver's only retry, and times out; another process's increment answers. A statement on several partitions costs one more entry, its claim |
 
-Four Python processes with 32 requests in flight each incremented one counter on three nodes. Without a fault, 26,500 were acknowledged and stored, and none failed. With one node killed, 45,392 were acknowledged,
-108 timed out, and 45,432 were stored. So about 40 were resends and 68 coincidences. A peer's failure then counted for 10 s; that is now 2 s, which was not measured again.
+The first version's double count was listed as a limit of any server. That was wrong: an independent model tester pointed out that the challenge separates the two histories.
+
+With the first version, four Python processes with 32 requests in flight each incremented one counter on three nodes. Without a fault, 26,500 were acknowledged and stored, and none failed. With one node killed, 45,392 were acknowledged,
+108 timed out, and 45,432 were stored. So about 40 were resends and 68 coincidences.
 
 ## Import
 

@@ -50,7 +50,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -59,8 +58,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
 public final class ClusterDatabase implements Database {
-    /** A later resend shows its delay, even on a connection that pipelines. */
-    private static final long RESEND_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_PARALLEL_BARRIERS = 256;
     private static final long CLOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -81,7 +78,6 @@ public final class ClusterDatabase implements Database {
     private final MemoryAccounts memory;
     private final BucketMemory bucketMemory;
     private final ReferenceMemory referenceMemory;
-    private final AtomicInteger recentPeerLossCount = new AtomicInteger();
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
@@ -117,8 +113,6 @@ public final class ClusterDatabase implements Database {
                 reachableNodeIds.add(peerId);
             } else {
                 reachableNodeIds.remove(peerId);
-                recentPeerLossCount.incrementAndGet();
-                firstShard.runtime().loop().schedule(RESEND_PERIOD_NANOS, recentPeerLossCount::decrementAndGet);
             }
         });
     }
@@ -165,11 +159,6 @@ public final class ClusterDatabase implements Database {
     @Override
     public long getLocalNodeId() {
         return nodeId;
-    }
-
-    @Override
-    public boolean hasRecentlyLostPeer() {
-        return recentPeerLossCount.get() > 0;
     }
 
     @Override

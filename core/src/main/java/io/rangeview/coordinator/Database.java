@@ -75,11 +75,6 @@ public interface Database {
         return false;
     }
 
-    /** Returns whether a peer became unreachable so recently that drivers may still resend its requests. */
-    default boolean hasRecentlyLostPeer() {
-        return false;
-    }
-
     /** Returns whether this node and the peers that it reaches can only refuse requests. */
     default boolean shouldShedClients() {
         return false;

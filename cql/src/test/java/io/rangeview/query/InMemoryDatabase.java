@@ -82,7 +82,6 @@ final class InMemoryDatabase implements Database {
     int checkCount;
     int schemaBarrierCount;
     boolean isMetadataGroupDown;
-    boolean hasLostPeer;
     boolean areRolesConfirmed = true;
     boolean canConfirmRoles = true;
     boolean isClockSynchronized = true;
@@ -205,11 +204,6 @@ final class InMemoryDatabase implements Database {
     @Override
     public long getLocalNodeId() {
         return 1;
-    }
-
-    @Override
-    public boolean hasRecentlyLostPeer() {
-        return hasLostPeer;
     }
 
     @Override

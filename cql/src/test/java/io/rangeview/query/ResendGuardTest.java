@@ -12,7 +12,6 @@ import io.rangeview.request.Attempt.Confirmation;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.schema.Schema;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -67,20 +66,23 @@ class ResendGuardTest {
                 "UPDATE hits SET n = n + 1 WHERE id = 1",
                 "BEGIN COUNTER BATCH UPDATE hits SET n = n + 1 WHERE id IN (1, 2) APPLY BATCH"
             })
-    void equalIncrementIsAResendOnlyAfterANodeFailure(String statement) {
+    void equalIncrementCountsOnlyIfItAnswersAChallenge(String statement) {
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
         sendRequest(statement, 1);
-        sendRequest(statement, 1);
+        assertThat(catchThrowable(() -> sendRequest(statement, 1))).isInstanceOf(QueryException.Challenge.class);
+        assertThat(fixture.selectValues("SELECT n FROM hits")).containsOnly(1L);
 
-        fixture.database.hasLostPeer = true;
+        var attempt = new Attempt(1, MICROS, Attempt.Declaration.NONE, false, Attempt.Confirmation.AWAITED);
+        fixture.client =
+                QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 1, 0, 0, attempt, getSchema()));
+        fixture.executeQuery(statement, new QueryOptions(List.of(), null, false, 0, null, MICROS));
 
-        QueryFixture.assertRefused(() -> sendRequest(statement, 1), QueryException.Kind.WRITE_TIMEOUT, "earlier one");
+        QueryFixture.assertRefused(() -> sendRequest(statement, 1), QueryException.Kind.WRITE_TIMEOUT, "resend");
         sendRequest(statement, 2);
         assertThat(fixture.selectValues("SELECT n FROM hits")).containsOnly(3L);
     }
 
     @Test
-    @ExpectedFailure(message = "[count after a resend]")
     void resentIncrementCountsOnceWithoutANodeFailure() {
         String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");

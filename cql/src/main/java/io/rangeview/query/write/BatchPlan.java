@@ -145,7 +145,7 @@ public final class BatchPlan implements Plan {
                                 writes,
                                 scopes,
                                 () -> hasIncrements
-                                        ? WriteDispatcher.sendIncrements(execution, hashedWrites)
+                                        ? WriteDispatcher.sendWrites(execution.database(), hashedWrites)
                                         : dispatchWrites(execution.database(), hashedWrites, mutations)));
     }
 

@@ -56,10 +56,39 @@ record ResendGuard(
         }
         List<PartitionWrite> hashedWrites = addResendHashes(writes);
         PartitionWrite claim = findClaimOfGeneratedKey(hashedWrites);
+        if (statements.stream().anyMatch(CompiledWrite::hasIncrements)) {
+            return sendIncrements(writes, claim, sender);
+        }
         CompletableFuture<QueryResult> result = claim == null
                 ? sender.apply(hashedWrites)
                 : execution.database().write(claim).thenCompose(_ -> sender.apply(hashedWrites));
         return result.exceptionallyCompose(failure -> confirmRefusal(failure, writes));
+    }
+
+    /**
+     * Several processes of one host send equal increments with equal timestamps, so a known hash gets a challenge, which the Python
+     * driver answers only in a request's first attempt. The answer repeats every partition, so with several, a claim decides for all.
+     *
+     * @param writes without hashes
+     */
+    private CompletableFuture<QueryResult> sendIncrements(
+            List<PartitionWrite> writes,
+            @Nullable PartitionWrite generatedKeyClaim,
+            Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
+        Attempt attempt = execution.client().origin().attempt();
+        if (attempt != null && attempt.isConfirmed()) {
+            return sender.apply(writes);
+        }
+        PartitionWrite claim = generatedKeyClaim == null && writes.size() > 1
+                ? createClaim(writes.getFirst().tableId(), writes.getFirst().partitionKey(), null)
+                : generatedKeyClaim;
+        CompletableFuture<QueryResult> result = claim == null
+                ? sender.apply(addResendHashes(writes))
+                : execution.database().write(claim).thenCompose(_ -> sender.apply(writes));
+        return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                RequestException.hasCode(Failures.getCause(failure), RequestException.Code.EARLIER_ATTEMPT)
+                        ? RequestException.createChallenge("it may be the resend of an applied increment")
+                        : failure));
     }
 
     private List<PartitionWrite> addResendHashes(List<PartitionWrite> writes) {

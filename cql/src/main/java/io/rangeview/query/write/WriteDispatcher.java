@@ -3,17 +3,13 @@ package io.rangeview.query.write;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
-import io.rangeview.query.api.RequestOrigin;
-import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.request.Attempt;
-import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Sends the writes of one statement or unlogged batch, a window at a time.
@@ -34,7 +30,7 @@ final class WriteDispatcher {
         Attempt attempt =
                 writes.isEmpty() ? null : writes.getFirst().timestamp().attempt();
         if (attempt == null || !(attempt.isOld() || attempt.isDoubtful())) {
-            return sendWindow(database, database::write, writes, 0);
+            return sendWindow(database, writes, 0);
         }
         List<PartitionWrite> checkedWrites = attempt.isConfirmed()
                 ? writes
@@ -43,31 +39,7 @@ final class WriteDispatcher {
                         .toList();
         return checkWindow(database, writes, 0)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeFailedCheck(failure)))
-                .thenCompose(_ -> sendWindow(database, database::write, checkedWrites, 0));
-    }
-
-    /**
-     * As {@link #sendWrites}, for increments of counters. Many clients send equal ones, so an equal timestamp does not suggest a resend by
-     * itself. A write that its range takes for one is applied after all, unless it was delayed or a node has just failed.
-     */
-    static CompletableFuture<QueryResult> sendIncrements(Execution execution, List<PartitionWrite> writes) {
-        Database database = execution.database();
-        RequestOrigin origin = execution.client().origin();
-        boolean isDelayed =
-                origin.issueTime().isDelayed() && !origin.issueTime().equals(IssueTime.UNKNOWN);
-        if (origin.requestHash() == 0 || isDelayed) {
-            return sendWrites(database, writes);
-        }
-        return sendWindow(
-                database,
-                write -> database.write(write)
-                        .exceptionallyCompose(failure -> RequestException.hasCode(
-                                                Failures.getCause(failure), RequestException.Code.EARLIER_ATTEMPT)
-                                        && !database.hasRecentlyLostPeer()
-                                ? database.write(write.withResendHash(0))
-                                : CompletableFuture.failedFuture(failure)),
-                writes,
-                0);
+                .thenCompose(_ -> sendWindow(database, checkedWrites, 0));
     }
 
     private static CompletableFuture<Void> checkWindow(Database database, List<PartitionWrite> writes, int startIndex) {
@@ -91,19 +63,17 @@ final class WriteDispatcher {
     }
 
     private static CompletableFuture<QueryResult> sendWindow(
-            Database database,
-            Function<PartitionWrite, CompletableFuture<Void>> sender,
-            List<PartitionWrite> writes,
-            int startIndex) {
+            Database database, List<PartitionWrite> writes, int startIndex) {
         if (startIndex == writes.size()) {
             return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
         }
         int endIndex = Math.min(startIndex + WINDOW_SIZE, writes.size());
-        List<CompletableFuture<Void>> futures =
-                writes.subList(startIndex, endIndex).stream().map(sender).toList();
+        List<CompletableFuture<Void>> futures = writes.subList(startIndex, endIndex).stream()
+                .map(database::write)
+                .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
                 .exceptionallyCompose(_ -> failWindow(database, futures, startIndex, writes))
-                .thenCompose(_ -> sendWindow(database, sender, writes, endIndex));
+                .thenCompose(_ -> sendWindow(database, writes, endIndex));
     }
 
     /** A table that no longer exists has taken the applied writes with it, so the statement can start again. */

@@ -69,9 +69,7 @@ public final class WritePlan implements Plan {
                                 execution,
                                 List.of(write),
                                 _ -> execution.scope(),
-                                () -> write.hasIncrements()
-                                        ? WriteDispatcher.sendIncrements(execution, hashedWrites)
-                                        : sendWrites(execution.database(), hashedWrites, mutations)));
+                                () -> sendWrites(execution.database(), hashedWrites, mutations)));
     }
 
     private CompletableFuture<QueryResult> sendWrites(
