@@ -64,7 +64,7 @@ public final class MaintenanceBudget {
     /** As {@link #paceRead}, for a chunk that was written to {@code store}. It leaves room there for clients' writes. */
     public void paceWrite(MaintenancePriority priority, Store store, long byteCount, long rowCount, Runnable next) {
         boolean delaysClients = store.hasWriteBacklog() && bucket.hasForegroundWork();
-        if (delaysClients && store.isNearWriteStall()) {
+        if (delaysClients && (store.isNearWriteStall() || store.isFlushLagging())) {
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> paceWrite(priority, store, byteCount, rowCount, next));
         } else {
             addChunk(priority, byteCount + rowCount * ROW_OVERHEAD_BYTES, delaysClients, next);

@@ -20,6 +20,7 @@ final class KernelThreads {
 
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
+    private static final int PRIO_PROCESS = 0;
 
     /** By {@code os.arch}; {@code sched_getattr} has the next number. glibc has functions for them only since 2.41. */
     private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);
@@ -45,6 +46,19 @@ final class KernelThreads {
             return (int) setScheduler.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call sched_setscheduler", failure);
+        }
+    }
+
+    /** Sets the nice value of a thread relative to that of the process, and returns whether the kernel allowed that. */
+    static boolean setNiceIncrement(int threadId, int increment) {
+        MethodHandle getPriority = OperatingSystem.findFunction("getpriority", JAVA_INT, JAVA_INT);
+        MethodHandle setPriority = OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+        int processId = (int) ProcessHandle.current().pid();
+        try {
+            int processNiceValue = (int) getPriority.invokeExact(PRIO_PROCESS, processId);
+            return (int) setPriority.invokeExact(PRIO_PROCESS, threadId, processNiceValue + increment) == 0;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call setpriority", failure);
         }
     }
 

@@ -29,6 +29,10 @@ public enum ThreadPriority {
         this.niceIncrement = niceIncrement;
     }
 
+    int getNiceIncrement() {
+        return niceIncrement;
+    }
+
     /** Applies this priority to the calling thread and those that it starts. Only Linux has a nice value per thread. */
     @SuppressWarnings("restricted")
     public void applyToCurrentThread() {

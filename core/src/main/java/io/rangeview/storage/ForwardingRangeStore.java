@@ -47,6 +47,11 @@ public abstract class ForwardingRangeStore implements RangeStore {
     }
 
     @Override
+    public boolean isFlushLagging() {
+        return stores.isFlushLagging();
+    }
+
+    @Override
     public boolean hasWriteBacklog() {
         return stores.hasWriteBacklog();
     }

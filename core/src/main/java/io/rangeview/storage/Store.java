@@ -49,9 +49,14 @@ public interface Store extends StoreReader {
     /** Returns whether flushes or compactions lag so far that writes will soon block. Never blocks. */
     boolean isNearWriteStall();
 
+    /** Returns whether a flush is still running although most of the memory for later writes is used. Never blocks. */
+    default boolean isFlushLagging() {
+        return false;
+    }
+
     /** Returns whether flushes or compactions lag at all, so that bulk writes should slow down. Never blocks. */
     default boolean hasWriteBacklog() {
-        return isNearWriteStall();
+        return isNearWriteStall() || isFlushLagging();
     }
 
     /** Returns whether the store is larger than its cache of scanned rows. Never blocks. */

@@ -163,6 +163,17 @@ final class MaintenanceBudgetTest {
     }
 
     @Test
+    void leavesTheRestOfTheWriteBufferToClientsWhileAFlushLags() {
+        recordClientRequests();
+        copyChunks(budget, RESTORE);
+        store.setFlushLagging(true);
+        assertThat(measureBytesPerSecond(RESTORE)).isZero();
+
+        store.setFlushLagging(false);
+        assertThat(measureBytesPerSecond(RESTORE)).isPositive();
+    }
+
+    @Test
     void pausesWhileLiveWritesLagButKeepsHalfOfTheMinimumRateIfTheyAlwaysDo() {
         workerDelayNanos = 100 * MILLISECOND;
         recordClientRequests();

@@ -30,6 +30,7 @@ public final class SimulatedStore implements Stores {
     private double automaticFlushProbability = 0.01;
     private Consumer<WriteSet> writeListener = _ -> {};
     private boolean isNearWriteStall;
+    private boolean isFlushLagging;
     private long hungFlushNumber = Long.MAX_VALUE;
     private boolean exceedsScanCache;
     private long cachingSnapshotCount;
@@ -226,6 +227,15 @@ public final class SimulatedStore implements Stores {
     /** Makes the flush numbers show that the latest flush has not ended. */
     public void setLastFlushHung(boolean isHung) {
         hungFlushNumber = isHung ? flushCount + automaticFlushCount : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isFlushLagging() {
+        return isFlushLagging;
+    }
+
+    public void setFlushLagging(boolean isFlushLagging) {
+        this.isFlushLagging = isFlushLagging;
     }
 
     public void setNearWriteStall(boolean isNearWriteStall) {

@@ -353,6 +353,11 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     @Override
+    public boolean isFlushLagging() {
+        return getFlushBacklog() != Backlog.NONE;
+    }
+
+    @Override
     public boolean hasWriteBacklog() {
         return getBacklog() != Backlog.NONE;
     }
@@ -427,13 +432,20 @@ final class BufferedStore implements Stores, AutoCloseable {
                 .orElseThrow();
     }
 
+    String getFlushThreadName() {
+        return flushThread.getName();
+    }
+
     Backlog getBacklog() {
+        return Collections.max(List.of(getFlushBacklog(), compactionBacklog));
+    }
+
+    private Backlog getFlushBacklog() {
         Layers currentLayers = layers;
         double fillFraction = (double) currentLayers.active().getByteCount() / bufferBytes;
-        Backlog flushBacklog = currentLayers.isPreviousDurable()
+        return currentLayers.isPreviousDurable()
                 ? Backlog.NONE
                 : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
-        return Collections.max(List.of(flushBacklog, compactionBacklog));
     }
 
     /** Returns what the store has taken since it was opened. */

@@ -3,6 +3,8 @@ package io.rangeview.storage.buffer;
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.IdleScheduling;
 import io.rangeview.runtime.OperatingSystem;
+import io.rangeview.runtime.ThreadGroupPriority;
+import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
@@ -22,6 +24,7 @@ import io.rangeview.storage.space.DiskReservations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,6 +71,7 @@ public final class RocksStores implements AutoCloseable {
     private final BufferedStore baseStore;
     private final BufferedStore viewStore;
     private final IdleScheduling idleCompaction = new IdleScheduling(RocksOptions.COMPACTION_THREAD_NAME);
+    private final ThreadGroupPriority flushPriority;
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
 
@@ -93,6 +97,9 @@ public final class RocksStores implements AutoCloseable {
         this.pacer = shared.pacer();
         this.baseStore = baseStore;
         this.viewStore = viewStore;
+        this.flushPriority = new ThreadGroupPriority(
+                List.of(baseStore.getFlushThreadName(), viewStore.getFlushThreadName(), RocksOptions.FLUSH_THREAD_NAME),
+                ThreadPriority.BACKGROUND);
         shared.disk().addStore(baseStore);
         shared.disk().addStore(viewStore);
         tickStores();
@@ -282,6 +289,9 @@ public final class RocksStores implements AutoCloseable {
             viewStore.handleTick();
             boolean hasBacklog = baseStore.hasWriteBacklog() || viewStore.hasWriteBacklog();
             idleCompaction.setEnabled(!hasBacklog);
+            // Writes will soon wait for a lagging flush, which gets only 3% of a saturated CPU at its usual priority.
+            boolean isFlushLagging = baseStore.isFlushLagging() || viewStore.isFlushLagging();
+            flushPriority.setPriority(isFlushLagging ? ThreadPriority.FOREGROUND : ThreadPriority.BACKGROUND);
             updatePacer(hasBacklog);
         } catch (StorageException exception) {
             LOGGER.warn("Cannot read the store statistics", exception);

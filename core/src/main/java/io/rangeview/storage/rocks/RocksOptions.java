@@ -52,6 +52,7 @@ public final class RocksOptions implements AutoCloseable {
     }
 
     public static final String COMPACTION_THREAD_NAME = "rocksdb:low";
+    public static final String FLUSH_THREAD_NAME = "rocksdb:high";
 
     static final long SOFT_PENDING_COMPACTION_BYTES = 64L << 30;
 
