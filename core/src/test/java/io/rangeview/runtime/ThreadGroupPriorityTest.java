@@ -31,9 +31,11 @@ final class ThreadGroupPriorityTest {
 
             group.setPriority(ThreadPriority.FOREGROUND);
             int niceValue = readNiceValue(threadId);
-            boolean isRaisingAllowed = KernelThreads.setNiceIncrement(threadId, ThreadPriority.FOREGROUND.getNiceIncrement());
+            boolean isRaisingAllowed =
+                    KernelThreads.setNiceIncrement(threadId, ThreadPriority.FOREGROUND.getNiceIncrement());
             assertThat(niceValue)
-                    .isEqualTo(computeNiceValue(isRaisingAllowed ? ThreadPriority.FOREGROUND : ThreadPriority.BACKGROUND));
+                    .isEqualTo(
+                            computeNiceValue(isRaisingAllowed ? ThreadPriority.FOREGROUND : ThreadPriority.BACKGROUND));
         }
     }
 

@@ -1,6 +1,8 @@
 package io.rangeview.cli.cluster;
 
 import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.local.CompilerOptions;
+import io.rangeview.cli.local.CpuList;
 import io.rangeview.cli.local.NodeCommandLine;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +26,8 @@ public final class NodeCommand extends BaseCommand {
     @Override
     public Integer call() {
         // Exit code 2 tells a supervisor that a restart cannot help.
-        parseOptions(() -> NodeCommandLine.buildCommand(configurationFile, jvmOptions))
+        parseOptions(() -> NodeCommandLine.buildCommand(
+                        configurationFile, CompilerOptions.prependOptions(CpuList.UNPINNED, 1, jvmOptions)))
                 .forEach(getOutput()::println);
         return ExitCode.OK;
     }

@@ -230,7 +230,8 @@ public final class LocalCluster {
                 if (node.findProcess().isEmpty()) {
                     writeNodeConfiguration(descriptor, node);
                     List<Integer> cpuIndexes = options.cpus().getShare(node.number(), cpuShareCount);
-                    Process process = node.startProcess(jvmOptions, cpuIndexes);
+                    Process process = node.startProcess(
+                            CompilerOptions.prependOptions(options.cpus(), cpuShareCount, jvmOptions), cpuIndexes);
                     startedProcesses.add(process.toHandle());
                     processes.put(node, process);
                 }

@@ -19,12 +19,10 @@ public record MachineLayout(HostList.Host host, List<String> seedHosts) {
      * Makes the optimizing compiler keep untaken branches and inline less. The first failover, restore or build otherwise makes
      * every JVM of a machine recompile its hot code at once, which saturates the machine. See journal/design/maintenance-bursts.md.
      */
-    private static final List<String> SHARED_MACHINE_JVM_OPTIONS = List.of(
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
-            "-XX:MaxInlineLevel=6",
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=800");
+    private static final List<String> SHARED_MACHINE_JVM_OPTIONS = Stream.concat(
+                    Stream.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"),
+                    CompilerOptions.REDUCED_INLINING_OPTIONS.stream())
+            .toList();
 
     public static MachineLayout of(HostList hostList, HostList.Host host) {
         return new MachineLayout(

@@ -443,9 +443,7 @@ final class BufferedStore implements Stores, AutoCloseable {
     private Backlog getFlushBacklog() {
         Layers currentLayers = layers;
         double fillFraction = (double) currentLayers.active().getByteCount() / bufferBytes;
-        return currentLayers.isPreviousDurable()
-                ? Backlog.NONE
-                : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
+        return currentLayers.isPreviousDurable() ? Backlog.NONE : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
     }
 
     /** Returns what the store has taken since it was opened. */
