@@ -70,6 +70,7 @@ describes today's.
 - [The CQL parser and its cost](design/cql-parser.md)
 - [Matching Cassandra's write semantics](design/cassandra-compatibility.md)
 - [SELECT clauses, schema changes and the wire path](design/select-and-wire.md)
+- [Grants on a single table](design/table-grants.md)
 - [Native protocol version 5, and tracing](design/protocol-version-5.md)
 - [Scans, paging and prepared statement ids](design/scans-and-prepared-statements.md)
 - [Further bounds that counted keys and not their bytes](design/count-only-bounds.md)

@@ -67,6 +67,9 @@ A later profile, with recent writes in hash buckets, gave that scan a seventh of
 avoids the confirmations. With eight batches of 1,000 partitions in flight on three shared cores, it reached 3.4, 6.2 and 5.8 a second, alternating with 3.4, 4.6 and 4.7. It was not kept: a slow
 batch would take effect seconds in the past, which shortens its TTLs.
 
+Warm nodes do not have that gap. Three of them on six quiet cores, with one view and four batches of 1,000 partitions in flight, took 14.2, 11.6 and 14.0 a second, alternating with
+9.3, 9.7 and 10.0 for 0.3.0. None failed.
+
 ## Simulation
 
 400 seeds of `--workload transactions`, from seed 1000, on the first version: 887,532 acknowledged writes, 148,665 committed conditional

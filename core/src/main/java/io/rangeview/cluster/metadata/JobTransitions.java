@@ -40,7 +40,7 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
                     "new schema version must be above " + oldSchema.version() + ", got " + newSchema.version());
         }
         draft.schema = newSchema;
-        new RoleTransitions(draft).revokeGrantsOnDroppedResources(oldSchema);
+        new RoleTransitions(draft).adaptGrantsToSchema(oldSchema);
         for (Job job : draft.jobs) {
             int viewId = job.specification().viewId();
             if (!job.state().isTerminal()

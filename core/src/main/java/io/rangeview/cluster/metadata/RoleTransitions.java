@@ -124,14 +124,15 @@ record RoleTransitions(MetadataDraft draft) {
         return List.copyOf(grants);
     }
 
-    /** Keeps a later keyspace or table of the same name from inheriting grants. */
-    void revokeGrantsOnDroppedResources(Schema oldSchema) {
+    /** Moves the grants on a renamed view, and removes those that a later keyspace or table of a dropped one's name would inherit. */
+    void adaptGrantsToSchema(Schema oldSchema) {
         for (Role role : draft.roles) {
-            List<Grant> remainingGrants = role.grants().stream()
+            List<Grant> grants = role.grants().stream()
+                    .map(grant -> grant.followRename(oldSchema, draft.schema))
                     .filter(grant -> grant.hasResourceIn(draft.schema) || !grant.hasResourceIn(oldSchema))
                     .toList();
-            if (remainingGrants.size() < role.grants().size()) {
-                draft.roles = replaceGrants(role, remainingGrants);
+            if (!grants.equals(role.grants())) {
+                draft.roles = replaceGrants(role, grants);
             }
         }
     }

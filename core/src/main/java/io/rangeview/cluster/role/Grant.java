@@ -33,6 +33,16 @@ public record Grant(
                 || (table == null ? schema.findKeyspace(keyspace) != null : schema.findTable(keyspace, table) != null);
     }
 
+    /** Returns this grant, with the new name of its view. After a swap, the name still exists, and keeps its grants. */
+    public Grant followRename(Schema oldSchema, Schema newSchema) {
+        if (keyspace == null || table == null || hasResourceIn(newSchema)) {
+            return this;
+        }
+        Table oldTable = oldSchema.findTable(keyspace, table);
+        Table newTable = oldTable != null && oldTable.isView() ? newSchema.findTable(oldTable.id()) : null;
+        return newTable == null ? this : new Grant(permission, keyspace, newTable.name());
+    }
+
     /** Returns this grant, with its base table in place of a view. */
     public Grant toBaseTable(Schema schema) {
         Table view = keyspace == null || table == null ? null : schema.findTable(keyspace, table);

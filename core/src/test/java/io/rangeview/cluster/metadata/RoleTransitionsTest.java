@@ -80,6 +80,31 @@ class RoleTransitionsTest {
     }
 
     @Test
+    void grantFollowsARenamedViewButStaysWithItsNameInASwap() {
+        changeSchema(null);
+        renameViews("draft", "other");
+        createRole(new Grant(Permission.READ, "freight", "draft"));
+        Grant expectedGrant = new Grant(Permission.READ, "freight", "live");
+
+        renameViews("live", "other");
+        assertThat(cluster.getMetadata().findRole("app").grants()).containsExactly(expectedGrant);
+
+        renameViews("other", "live");
+        assertThat(cluster.getMetadata().findRole("app").grants()).containsExactly(expectedGrant);
+    }
+
+    private void renameViews(String... names) {
+        var remainingNames = List.of(names).iterator();
+        Schema schema = cluster.getMetadata().schema();
+        List<Table> tables = schema.tables().stream()
+                .map(table -> table.isView() ? table.withName("freight", remainingNames.next()) : table)
+                .toList();
+        assertThat(cluster.submit(new UpdateSchema(schema.version(), schema.withTables(tables)))
+                        .isAccepted())
+                .isTrue();
+    }
+
+    @Test
     void revocationOnAViewIsRefusedIfItsBaseTableOrKeyspaceCoversIt() {
         String viewName = getView().name();
         String baseName = cluster.getMetadata().schema().getBaseTable(getView()).name();
