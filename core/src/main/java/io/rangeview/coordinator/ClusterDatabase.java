@@ -9,16 +9,10 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.message.RangeRequest;
-import io.rangeview.coordinator.read.BucketMemory;
-import io.rangeview.coordinator.read.BucketMerger;
-import io.rangeview.coordinator.read.BucketReader;
-import io.rangeview.coordinator.read.ReferenceMemory;
-import io.rangeview.coordinator.read.ReferenceResolver;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
-import io.rangeview.memory.MemoryUse;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
@@ -28,21 +22,13 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
-import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
-import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
-import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.Table;
-import io.rangeview.schema.ViewBuckets;
-import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.transaction.TransactionCoordinator;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -51,17 +37,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
 public final class ClusterDatabase implements Database {
 
     private static final int MAX_PARALLEL_BARRIERS = 256;
-    private static final long CLOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final int MAX_CLOCK_POLL_COUNT = 40;
 
     private final long nodeId;
     private final MetadataService metadataService;
@@ -71,13 +53,12 @@ public final class ClusterDatabase implements Database {
     private final ClusterClock clock;
     private final EventLoop loop;
     private final WriteRouter writeRouter;
+    private final ReadRouter readRouter;
     private final TransactionCoordinator transactions;
     private final SchemaChanger schemaChanger;
     private final BatchGate batchGate;
     private final TraceStore traces;
     private final MemoryAccounts memory;
-    private final BucketMemory bucketMemory;
-    private final ReferenceMemory referenceMemory;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
@@ -101,9 +82,7 @@ public final class ClusterDatabase implements Database {
         this.batchGate = new BatchGate(loop);
         this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());
         this.memory = firstShard.memory();
-        this.bucketMemory = new BucketMemory(memory, loop);
-        this.referenceMemory = new ReferenceMemory(
-                memory.getAccount(MemoryUse.REFERENCED_VALUES), memory.getAccount(MemoryUse.WAITING_VIEW_ROWS));
+        this.readRouter = new ReadRouter(metadataService, firstShard, this::getCoordinator);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
         new FormatUpgrader(this, loop, this::readLargeColumns).start();
         reachableNodeIds.add(nodeId);
@@ -261,7 +240,7 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest plannedRequest) {
-        return readWhenSynchronized(plannedRequest, MAX_CLOCK_POLL_COUNT);
+        return readRouter.readRows(plannedRequest);
     }
 
     @Override
@@ -272,67 +251,14 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
-        return startRead(layout.getRange(request.cursor().firstToken()), new RangeRequest.ChangeRead(request))
+        return readRouter
+                .startRead(layout.getRange(request.cursor().firstToken()), new RangeRequest.ChangeRead(request))
                 .thenApply(result -> requireNonNull(result));
-    }
-
-    /** The cluster time decides which values have expired. */
-    private CompletableFuture<ReadResult> readWhenSynchronized(ReadRequest plannedRequest, int remainingPollCount) {
-        if (clock.isSynchronized()) {
-            return readRows(plannedRequest
-                    .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros()))
-                    .withUncertainty(clock.getUncertaintySeconds()));
-        }
-        if (remainingPollCount == 0) {
-            return CompletableFuture.failedFuture(new RequestException(
-                    RequestException.Kind.UNAVAILABLE, "The coordinator " + ClusterClock.UNSYNCHRONIZED_CAUSE));
-        }
-        CompletableFuture<Boolean> delay = new CompletableFuture<>();
-        loop.schedule(CLOCK_POLL_NANOS, () -> delay.complete(true));
-        return delay.thenCompose(_ -> readWhenSynchronized(plannedRequest, remainingPollCount - 1));
-    }
-
-    private CompletableFuture<ReadResult> readRows(ReadRequest request) {
-        Table table = getMetadata().schema().findTable(request.tableId());
-        if (table == null) {
-            return CompletableFuture.failedFuture(RequestException.createStaleSchema(request.tableId()));
-        }
-        ViewBuckets buckets = ViewBuckets.findBuckets(table);
-        if (buckets != null) {
-            return readBuckets(table, buckets, request);
-        }
-        KeyRange keys = request.keys();
-        int range = layout.getRange(RowKeys.getToken(keys.start()));
-        ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
-        CompletableFuture<@Nullable ReadResult> rangeResult = table.view() == null
-                ? readRange(table, rangeRead)
-                : readWithRetention(rangeRead, read -> readRange(table, read));
-        return rangeResult.thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead, keys));
     }
 
     @Override
     public void releaseSnapshots(List<SnapshotId> snapshotIds) {
-        for (SnapshotId snapshotId : snapshotIds) {
-            var _ = startRead(snapshotId.viewRange(), new RangeRequest.SnapshotRelease(snapshotId));
-        }
-    }
-
-    /**
-     * A replica cannot know that the coordinator will end a result early when it merges buckets or resolves references. If that
-     * result needs snapshots, the read is repeated with unconditional retention.
-     */
-    private static CompletableFuture<@Nullable ReadResult> readWithRetention(
-            ReadRequest request, Function<ReadRequest, CompletableFuture<@Nullable ReadResult>> reader) {
-        if (request.retention() == SnapshotRetention.NEVER) {
-            return reader.apply(request);
-        }
-        return reader.apply(request).thenCompose(result -> {
-            boolean lacksSnapshots =
-                    requireNonNull(result).snapshotIds().isEmpty() && request.requiresRetention(result);
-            return lacksSnapshots
-                    ? reader.apply(request.withSnapshots(SnapshotRetention.ALWAYS, List.of()))
-                    : CompletableFuture.completedFuture(result);
-        });
+        readRouter.releaseSnapshots(snapshotIds);
     }
 
     @Override
@@ -392,97 +318,6 @@ public final class ClusterDatabase implements Database {
         return true;
     }
 
-    /** Reads all buckets at once, each through the gate of its own range. One refusal fails the read. */
-    private CompletableFuture<ReadResult> readBuckets(Table view, ViewBuckets buckets, ReadRequest request) {
-        // A client's paging state can start the keys at any bytes, even within the token.
-        long firstToken = RowKeys.getToken(request.keys().start());
-        KeyRange keys = request.keys().intersect(RowKeys.getTokenKeyRange(view.id(), firstToken, Long.MAX_VALUE));
-        if (keys.isEmpty()) {
-            return CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
-        }
-        ReadRequest mergedRead = request.withKeys(buckets.limitToOneRange(keys, layout));
-        return readWithRetention(mergedRead, read -> readBucketShares(view, buckets, read))
-                .thenApply(result -> addLaterRanges(requireNonNull(result), mergedRead, keys));
-    }
-
-    /** Asks each bucket for its share of the rows and, if those prove to be skewed, once more for all of them. */
-    private CompletableFuture<@Nullable ReadResult> readBucketShares(
-            Table view, ViewBuckets buckets, ReadRequest request) {
-        int bucketRowLimit = BucketMerger.computeBucketRowLimit(request.rowLimit(), buckets.getBucketCount());
-        return readEachBucket(view, buckets, request, bucketRowLimit).thenCompose(results -> {
-            BucketMerger merger = new BucketMerger(request, results);
-            ReadResult result = merger.mergeResults();
-            if (!merger.isSkewed(result, bucketRowLimit)) {
-                return CompletableFuture.completedFuture(result);
-            }
-            ReadRequest repeatedRead =
-                    request.withSnapshots(request.retention().toContinuation(), result.snapshotIds());
-            return readEachBucket(view, buckets, repeatedRead, request.rowLimit())
-                    .thenApply(fullResults -> new BucketMerger(request, fullResults).mergeResults());
-        });
-    }
-
-    /** All buckets retain their snapshots or none does, because the next read continues in each of them. */
-    private CompletableFuture<List<ReadResult>> readEachBucket(
-            Table view, ViewBuckets buckets, ReadRequest request, int rowLimit) {
-        int bucketCount = buckets.getBucketCount();
-        SnapshotRetention retention =
-                request.retention().isUnconditional() ? request.retention() : SnapshotRetention.NEVER;
-        List<ReadRequest> reads = new ArrayList<>(bucketCount);
-        for (int bucket = 0; bucket < bucketCount; bucket++) {
-            KeyRange storedKeys = buckets.toStoredKeys(request.keys(), bucket);
-            List<SnapshotId> snapshotIds = request.snapshotIds().isEmpty()
-                    ? List.of()
-                    : List.of(request.snapshotIds().get(bucket));
-            ReadRequest bucketRead = request.createBucketRead(storedKeys, rowLimit, bucketCount);
-            reads.add(bucketRead.withSnapshots(retention, snapshotIds));
-        }
-        return new BucketReader(bucketMemory, read -> readRange(view, read).thenApply(result -> requireNonNull(result)))
-                .readBuckets(request, reads);
-    }
-
-    /** Reads stored keys that lie within one range. */
-    private CompletableFuture<@Nullable ReadResult> readRange(Table table, ReadRequest request) {
-        int range = layout.getRange(RowKeys.getToken(request.keys().start()));
-        ViewDefinition view = table.view();
-        if (view == null) {
-            return startRead(range, new RangeRequest.BaseRead(request));
-        }
-        if (!view.referencesLargeCells()) {
-            return startRead(range, new RangeRequest.ViewRead(request, false));
-        }
-        Table baseTable = getMetadata().schema().findTable(view.baseTableId());
-        if (baseTable == null) {
-            return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
-        }
-        ShardCoordinator coordinator = getCoordinator(range);
-        return new ReferenceResolver(
-                        coordinator.getEnvironment().runtime().loop(),
-                        coordinator.getSelector()::chooseNode,
-                        this::startRead,
-                        referenceMemory,
-                        layout,
-                        baseTable,
-                        request)
-                .readRows();
-    }
-
-    private ReadResult addLaterRanges(ReadResult result, ReadRequest read, KeyRange requestedKeys) {
-        KeyRange readKeys = read.keys();
-        if (Arrays.equals(readKeys.end(), requestedKeys.end())) {
-            return result;
-        }
-        KeyRange remainingKeys = result.remainingKeys();
-        byte[] start = remainingKeys == null ? readKeys.end() : remainingKeys.start();
-        ReadResult extendedResult = result.withRemainingKeys(requestedKeys.withStart(start));
-        if (remainingKeys != null || read.retention().isUnconditional()) {
-            return extendedResult;
-        }
-        // The next read starts in another range, and so in another partition.
-        releaseSnapshots(result.snapshotIds());
-        return extendedResult.withSnapshotIds(List.of());
-    }
-
     /** Waits until every range from {@code firstRange} on has committed {@code schemaVersion}. */
     private CompletableFuture<Void> awaitSchema(long schemaVersion, int firstRange) {
         int rangeCount = getMetadata().ranges().size();
@@ -491,20 +326,16 @@ public final class ClusterDatabase implements Database {
         }
         CompletableFuture<?>[] barriers = IntStream.range(
                         firstRange, Math.min(rangeCount, firstRange + MAX_PARALLEL_BARRIERS))
-                .mapToObj(range -> startRead(range, new RangeRequest.SchemaBarrier(schemaVersion)))
+                .mapToObj(range -> readRouter.startRead(range, new RangeRequest.SchemaBarrier(schemaVersion)))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(barriers)
                 .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
     }
 
     private CompletableFuture<ReadResult> readLargeColumns(int tableId, int range) {
-        return startRead(range, new RangeRequest.LargeColumnsRead(tableId)).thenApply(result -> requireNonNull(result));
-    }
-
-    private CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request) {
-        ReadOperation operation = new ReadOperation(request, new CompletableFuture<>());
-        getCoordinator(range).submitRead(range, operation);
-        return operation.future();
+        return readRouter
+                .startRead(range, new RangeRequest.LargeColumnsRead(tableId))
+                .thenApply(result -> requireNonNull(result));
     }
 
     private ShardCoordinator getCoordinator(int range) {

@@ -47,8 +47,8 @@ final class RequestHandler {
             ReadThrottle readThrottle,
             ReplacedValues replacedValues) {
         this.environment = environment;
-        this.baseReader =
-                new BaseReader(environment.runtime().loop(), readThrottle, viewReader, environment.metadata());
+        this.baseReader = new BaseReader(
+                environment.runtime().loop(), readThrottle, viewReader.getRetainedSnapshots(), environment.metadata());
         this.changeReader = new ChangeReader(readThrottle, environment.counters());
         this.replicas = replicas;
         this.viewReader = viewReader;
@@ -92,7 +92,7 @@ final class RequestHandler {
                         done -> withReplica(
                                 range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
             case RangeRequest.SnapshotRelease release -> {
-                viewReader.releaseSnapshot(release.snapshotId());
+                viewReader.getRetainedSnapshots().releaseOrSupersede(release.snapshotId());
                 callback.accept(Reply.DONE);
             }
             case RangeRequest.ReferenceRead read ->

@@ -15,7 +15,7 @@ import io.rangeview.table.read.RowReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.DriftException;
-import io.rangeview.view.gate.ViewReader;
+import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the reads of one shard's base replicas. If a page needs further reads of a partition, it retains the snapshot
- * among those of the {@link ViewReader}, whose limits cover both. See journal/bugs/cql/partition-isolation.md.
+ * among those of view reads, so that one limit covers both. See journal/bugs/cql/partition-isolation.md.
  */
 public record BaseReader(
-        EventLoop loop, ReadThrottle readThrottle, ViewReader viewReader, Supplier<ClusterMetadata> metadata) {
+        EventLoop loop,
+        ReadThrottle readThrottle,
+        RetainedSnapshots retainedSnapshots,
+        Supplier<ClusterMetadata> metadata) {
     /** @param result null if the read must start again, because a write has passed a batch for which it did not wait */
     private record ReadOutcome(
             @Nullable ReadResult result, @Nullable ViewSnapshot snapshot) {}
@@ -99,7 +102,8 @@ public record BaseReader(
 
     /** Reads from the retained snapshot that {@code request} names. */
     public void continueRead(ReadRequest request, long deadlineNanos, Consumer<Reply> callback) {
-        ViewSnapshot snapshot = viewReader.renewSnapshot(request.snapshotIds().getFirst());
+        ViewSnapshot snapshot =
+                retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
         ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
         read.submit(() -> readRetainedSnapshot(snapshot, request, read), callback);
     }
@@ -170,6 +174,6 @@ public record BaseReader(
         } else {
             reply = new Reply.Success(outcome.result());
         }
-        return viewReader.retainSnapshot(replica.getRange(), outcome == null ? null : outcome.snapshot(), reply);
+        return retainedSnapshots.attachSnapshot(replica.getRange(), outcome == null ? null : outcome.snapshot(), reply);
     }
 }

@@ -1,5 +1,7 @@
 package io.rangeview.view.paging;
 
+import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.view.stream.ProbeStamp;
@@ -81,6 +83,23 @@ public final class RetainedSnapshots {
         snapshotsById.put(id, new RetainedSnapshot(id, snapshot, runtime.getNowNanos()));
         scheduleSweep();
         return id;
+    }
+
+    /** Takes over {@code snapshot}, if any, and returns {@code reply} with its id. */
+    public Reply attachSnapshot(int range, @Nullable ViewSnapshot snapshot, Reply reply) {
+        if (snapshot == null) {
+            return reply;
+        }
+        SnapshotId snapshotId = retainSnapshot(range, snapshot);
+        if (snapshotId == null) {
+            String cause = "its replica has " + MAX_SNAPSHOT_COUNT + " snapshots of unfinished pages";
+            return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
+        }
+        if (!(reply instanceof Reply.Success success)) {
+            releaseOrSupersede(snapshotId);
+            return reply;
+        }
+        return new Reply.Success(Objects.requireNonNull(success.result()).withSnapshotIds(List.of(snapshotId)));
     }
 
     /** Replaces the id that {@link #retainSnapshot} has just returned by one with {@code originMicros}. */

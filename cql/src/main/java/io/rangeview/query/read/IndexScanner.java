@@ -35,7 +35,7 @@ record IndexScanner(
             if (resumeKey.isPresent() || !sink.shouldContinue()) {
                 return CompletableFuture.completedFuture(Optional.of(findPosition(remainingKeys.start())));
             }
-            source.checkTimeout();
+            source.attempt().checkDeadline();
             return lookup.findCandidates(remainingKeys, MAX_BATCH_ENTRIES)
                     .thenCompose(nextCandidates -> scanFrom(remainingKeys, nextCandidates));
         });
@@ -52,9 +52,7 @@ record IndexScanner(
         PageSnapshots snapshots =
                 new PageSnapshots(database, request -> database.read(candidates.restrictRead(request)));
         return new RangeScanner(
-                        new RangeScanner.Source(source.select(), source.execution(), source.startNanos(), snapshots),
-                        candidateRanges,
-                        sink)
+                        new RangeScanner.Source(source.select(), source.attempt(), snapshots), candidateRanges, sink)
                 .scanFrom(new ScanPosition(0, candidateRanges.getFirst()))
                 // As in Cassandra, a full page has a paging state even if no row follows. Some clients' loops rely on
                 // that.

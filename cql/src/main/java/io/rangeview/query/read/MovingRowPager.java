@@ -3,8 +3,9 @@ package io.rangeview.query.read;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.coordinator.Database;
-import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
+import io.rangeview.query.read.PageRestartException.UnretainedEnd;
+import io.rangeview.query.read.PageRestartException.UnusablePreviousSnapshot;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
@@ -20,7 +21,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a view whose rows can move within their partition, so that all pages return each row that stays in it once.
+ * Makes one attempt to read a page of a view whose rows can move within their partition, so that all pages return each row that stays in it once.
  *
  * <p>A page that ends within a partition leaves its snapshots open, and names them in a {@link PartitionCursor}. The replicas
  * decide where the next page {@linkplain SnapshotRetention#PAGE_START starts}. If they cannot, it starts in a new snapshot that has the
@@ -36,22 +37,19 @@ final class MovingRowPager {
     private final @Nullable PartitionCursor startCursor;
     private final boolean mayFollowFullPage;
     private final Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner;
-    private final boolean isSerial;
-
-    /** The keys at which earlier attempts of this page have ended without a snapshot. */
-    private final List<byte[]> unretainedEndKeys = new ArrayList<>(0);
+    private final PageAttempt attempt;
 
     /** @param mayFollowFullPage whether the statement's {@code LIMIT} allows more rows than the page size */
     MovingRowPager(
             CompiledSelect select,
-            Execution execution,
+            PageAttempt attempt,
             List<KeyRange> ranges,
             @Nullable PagingState state,
             boolean mayFollowFullPage,
             Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
         this.select = select;
-        this.database = execution.database();
-        this.digester = new PartitionDigester(execution, select.table, requireNonNull(select.baseTable));
+        this.database = attempt.execution().database();
+        this.digester = new PartitionDigester(attempt.execution(), select.table, requireNonNull(select.baseTable));
         this.ranges = ranges;
         this.start = state == null
                 ? new ScanPosition(0, ranges.getFirst())
@@ -59,7 +57,7 @@ final class MovingRowPager {
         this.startCursor = state == null ? null : state.cursor();
         this.mayFollowFullPage = mayFollowFullPage;
         this.scanner = scanner;
-        this.isSerial = execution.options().isSerial();
+        this.attempt = attempt;
     }
 
     CompletableFuture<ScannedPage> readPage() {
@@ -67,20 +65,27 @@ final class MovingRowPager {
         if (cursor == null) {
             return scanPage(List.of(), SnapshotRetention.ALWAYS);
         }
+        CompletableFuture<ScannedPage> scan =
+                attempt.verifiesEarlierRows() ? scanAfterEqualRows(cursor) : scanAfterPreviousPage(cursor);
+        return scan.thenApply(page -> {
+            releaseUnlessNamed(cursor.snapshotIds(), page);
+            return page;
+        });
+    }
+
+    private CompletableFuture<ScannedPage> scanAfterPreviousPage(PartitionCursor cursor) {
         return scanPage(cursor.snapshotIds(), SnapshotRetention.PAGE_START)
-                .exceptionallyCompose(failure -> isSnapshotUnusable(failure)
-                        ? scanAfterEqualRows(cursor)
-                        : CompletableFuture.failedFuture(failure))
-                .thenApply(page -> {
-                    releaseUnlessNamed(cursor.snapshotIds(), page);
-                    return page;
-                });
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        isSnapshotUnusable(failure)
+                                ? new PageRestartException(new UnusablePreviousSnapshot(), Failures.getCause(failure))
+                                : failure));
     }
 
     /** A page that is not serial is repeated as a serial one after {@code UNPROVEN_EXPIRY}. */
     private boolean isSnapshotUnusable(Throwable failure) {
         return Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
-                || (isSerial && Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY))
+                || (attempt.execution().options().isSerial()
+                        && Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY))
                 || ReferencingResult.isKeyChangeFailure(Failures.getCause(failure));
     }
 
@@ -109,12 +114,10 @@ final class MovingRowPager {
                         return addCursor(page, scannedRanges, snapshots.getEndIds());
                     }
                     page.rows().releaseMemory();
-                    if (unretainedEndKeys.size() > 1) {
-                        throw new IllegalStateException(
-                                "a page ended without a snapshot although all its reads retained one");
-                    }
-                    unretainedEndKeys.add(scannedRanges.getLast().start());
-                    return scanPage(startIds, startRetention);
+                    throw new PageRestartException(
+                            new UnretainedEnd(scannedRanges.getLast()),
+                            new IllegalStateException(
+                                    "a page ended without a snapshot although all its reads retained one"));
                 })
                 .whenComplete((page, _) -> releaseUnlessNamed(
                         snapshots.getEndIds().stream()
@@ -133,10 +136,9 @@ final class MovingRowPager {
         }
         boolean isAffordable = ViewBuckets.findBuckets(select.table) == null
                 || getToken(ranges.getFirst()) == getToken(ranges.getLast());
-        boolean isNeeded =
-                unretainedEndKeys.size() > 1 || unretainedEndKeys.stream().anyMatch(request.keys()::contains);
-
-        return (isAffordable && !select.isDistinct) || isNeeded ? SnapshotRetention.ALWAYS : request.retention();
+        return (isAffordable && !select.isDistinct) || attempt.requiresSnapshot(request.keys())
+                ? SnapshotRetention.ALWAYS
+                : request.retention();
     }
 
     private CompletableFuture<ScannedPage> addCursor(
@@ -153,7 +155,7 @@ final class MovingRowPager {
                     }
                 })
                 .exceptionallyCompose(
-                        failure -> CompletableFuture.failedFuture(LostSnapshotException.classifyFailure(failure)))
+                        failure -> CompletableFuture.failedFuture(PageRestartException.wrapSnapshotLoss(failure)))
                 .thenApply(page::withCursor);
     }
 

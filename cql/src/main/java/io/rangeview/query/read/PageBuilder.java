@@ -122,10 +122,6 @@ final class PageBuilder implements RowOutput {
         }
     }
 
-    long getStartNanos() {
-        return startNanos;
-    }
-
     int getRowCount() {
         return rowCount;
     }

@@ -1,7 +1,6 @@
 package io.rangeview.query.read;
 
 import io.rangeview.query.api.QueryException;
-import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.request.PendingResultMemory;
 import io.rangeview.request.ReadRequest;
@@ -39,24 +38,13 @@ final class RangeScanner {
     /** The byte limits of a window's reads add up to this, which leaves room for results far above their predicted size. */
     private static final int MAX_READ_AHEAD_BYTES = 8 * READ_AHEAD_BYTES;
 
-    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
-
     /** Well below the time after which a replica closes an unused snapshot. */
     private static final long MAX_READ_AHEAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** What all reads of one execution have in common. {@code startNanos} is on the monotonic clock. */
-    record Source(CompiledSelect select, Execution execution, long startNanos, PageSnapshots snapshots) {
-
-        Source(CompiledSelect select, Execution execution, long startNanos) {
-            this(select, execution, startNanos, new PageSnapshots(execution.database()));
-        }
-
-        void checkTimeout() {
-            if (execution.clock().getMonotonicNanos() - startNanos > TIMEOUT_NANOS) {
-                throw new QueryException(
-                        QueryException.Kind.READ_TIMEOUT,
-                        "the scan exceeded " + QueryLimits.SCAN_TIMEOUT_MILLIS + " ms; split it into token ranges");
-            }
+    /** What all reads of one attempt have in common. */
+    record Source(CompiledSelect select, PageAttempt attempt, PageSnapshots snapshots) {
+        Execution execution() {
+            return attempt.execution();
         }
     }
 
@@ -186,7 +174,7 @@ final class RangeScanner {
     }
 
     private Throwable classifyFailure(Throwable failure) {
-        return snapshotIds.isEmpty() ? failure : LostSnapshotException.classifyFailure(failure);
+        return snapshotIds.isEmpty() ? failure : PageRestartException.wrapSnapshotLoss(failure);
     }
 
     private void releaseSnapshots() {
@@ -329,7 +317,7 @@ final class RangeScanner {
 
     private ReadRequest createRequest(ScanPosition position, List<SnapshotId> readSnapshotIds) {
         Execution execution = source.execution();
-        source.checkTimeout();
+        source.attempt().checkDeadline();
         CompiledSelect select = source.select();
         ReadRequest request = new ReadRequest(
                 select.table.id(),

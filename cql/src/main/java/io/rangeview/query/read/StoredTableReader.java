@@ -6,7 +6,6 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
-import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import java.util.List;
 import java.util.Objects;
@@ -16,28 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
 record StoredTableReader(CompiledSelect select) {
-    private static final int MAX_PAGE_RESTART_COUNT = 2;
-
     CompletableFuture<QueryResult> readPage(Execution execution) {
-        return readPage(execution, MAX_PAGE_RESTART_COUNT);
+        return runAttempts(PageAttempt.createFirstAttempt(execution));
     }
 
-    private CompletableFuture<QueryResult> readPage(Execution execution, int remainingRestartCount) {
-        return startPage(execution).exceptionallyCompose(failure -> {
-            if (Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY)
-                    && !execution.options().isSerial()) {
-                return readPage(execution.withOptions(execution.options().withSerialConsistency()));
+    /** The restart loop of a page. */
+    private CompletableFuture<QueryResult> runAttempts(PageAttempt attempt) {
+        return startAttempt(attempt).exceptionallyCompose(failure -> {
+            PageAttempt nextAttempt = attempt.findNextAttempt(failure);
+            if (nextAttempt != null) {
+                return runAttempts(nextAttempt);
             }
-            if (!(failure.getCause() instanceof LostSnapshotException loss)) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            return remainingRestartCount > 0
-                    ? readPage(execution, remainingRestartCount - 1)
-                    : CompletableFuture.failedFuture(Objects.requireNonNull(loss.getCause()));
+            return CompletableFuture.failedFuture(
+                    Failures.getCause(failure) instanceof PageRestartException restart
+                            ? Objects.requireNonNull(restart.getCause())
+                            : failure);
         });
     }
 
-    private CompletableFuture<QueryResult> startPage(Execution execution) {
+    private CompletableFuture<QueryResult> startAttempt(PageAttempt attempt) {
+        Execution execution = attempt.execution();
         byte[] encodedState = execution.options().pagingState();
         PagingState state = encodedState == null ? null : PagingState.decodeState(encodedState, select.table);
         if (state != null) {
@@ -50,7 +47,7 @@ record StoredTableReader(CompiledSelect select) {
         Scope scope =
                 execution.scope().withGenerator(execution.scope().generator().withFixedTime(keyTimeMicros));
         if (!keys.hasPartitionKey()) {
-            return scanRanges(execution, state, keyTimeMicros, evaluateScanRanges(execution, scope));
+            return scanRanges(attempt, state, keyTimeMicros, evaluateScanRanges(execution, scope));
         }
         List<List<KeyRange>> partitions = keys.evaluateRowRanges(scope, keys.evaluatePartitionKeys(scope));
         if (keys.hasTokenBounds()) {
@@ -64,13 +61,13 @@ record StoredTableReader(CompiledSelect select) {
             partitions = partitions.stream().map(List::reversed).toList();
         }
         if (partitions.size() == 1) {
-            return scanRanges(execution, state, keyTimeMicros, partitions.getFirst());
+            return scanRanges(attempt, state, keyTimeMicros, partitions.getFirst());
         }
         if (select.sortIndexes.length > 0) {
-            return new SortingReader(select, execution).readPartitions(partitions);
+            return new SortingReader(select, attempt).readPartitions(partitions);
         }
         return scanRanges(
-                execution,
+                attempt,
                 state,
                 keyTimeMicros,
                 partitions.stream().flatMap(List::stream).toList());
@@ -84,7 +81,8 @@ record StoredTableReader(CompiledSelect select) {
     }
 
     private CompletableFuture<QueryResult> scanRanges(
-            Execution execution, @Nullable PagingState clientState, AtomicLong keyTimeMicros, List<KeyRange> ranges) {
+            PageAttempt attempt, @Nullable PagingState clientState, AtomicLong keyTimeMicros, List<KeyRange> ranges) {
+        Execution execution = attempt.execution();
         // An aggregate of all rows has one result row, so it is never paged.
         boolean isAggregate = select.grouping.kind() == Grouping.Kind.ALL_ROWS;
         QueryOptions options = isAggregate ? QueryOptions.DEFAULT : execution.options();
@@ -97,12 +95,10 @@ record StoredTableReader(CompiledSelect select) {
 
         ScanPosition start = state == null ? null : state.getPosition(ranges, isReversed);
         PartitionProgress progress = state == null ? PartitionProgress.NONE : state.partition();
-        long startNanos = execution.clock().getMonotonicNanos();
 
         IndexedPageReader.PageScanner scanner = (snapshots, batch) -> {
             PageBuilder rows = new PageBuilder(select, execution, pageRowLimit, isPaged);
-            RowScan scan =
-                    new RowScan(new RangeScanner.Source(select, execution, startNanos, snapshots), progress, rows);
+            RowScan scan = new RowScan(new RangeScanner.Source(select, attempt, snapshots), progress, rows);
             return scan.scanRanges(ranges, start, batch)
                     .whenComplete((_, failure) -> {
                         if (failure != null) {
@@ -119,7 +115,7 @@ record StoredTableReader(CompiledSelect select) {
         if ((isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()) {
             scannedPage = new MovingRowPager(
                             select,
-                            execution,
+                            attempt,
                             ranges,
                             state,
                             pageRowLimit < remainingRowCount,
