@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /**
  * The state of a node's data volume.
  *
+ * @param freeBytes what the node's {@link io.rangeview.storage.space.DiskReservations} leave to copies
  * @param usedBytes the size of this node's data, not of everything on the volume
  * @param extraBytesByHotRange by how much the views of the node's largest ranges exceed those of an ordinary range
  */

@@ -25,8 +25,6 @@ final class DiskMeter implements AutoCloseable {
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-meter").daemon().factory());
     private volatile long freeBytes;
-    private volatile long totalBytes;
-    private volatile boolean hasIncompleteSalvage;
 
     /** Blocks on the file system. */
     DiskMeter(Path dataDirectory, LongSupplier freeBytesSupplier) {
@@ -51,20 +49,18 @@ final class DiskMeter implements AutoCloseable {
 
     NodeStatus.DiskState getDiskState() {
         return new NodeStatus.DiskState(
-                totalBytes,
+                reservations.getVolumeBytes(),
                 reservations.getAvailableBytes(DiskPriority.WRITE),
                 reservations.getAvailableBytes(DiskPriority.BULK),
                 reservations.getLevel(),
-                hasIncompleteSalvage);
+                reservations.hasIncompleteSalvage());
     }
 
     /** Blocks on the file system. */
     void measureVolume() {
         freeBytes = freeBytesSupplier.getAsLong();
-        totalBytes = dataDirectory.toFile().getTotalSpace();
-        long salvageReserveBytes = new StoreRecovery(dataDirectory).measureReservedBytes();
-        hasIncompleteSalvage = salvageReserveBytes > 0;
-        reservations.setMinBulkHeadroomBytes(salvageReserveBytes);
+        reservations.setVolumeBytes(dataDirectory.toFile().getTotalSpace());
+        reservations.setIncompleteSalvage(new StoreRecovery(dataDirectory).hasIncompleteSalvage());
     }
 
     @Override

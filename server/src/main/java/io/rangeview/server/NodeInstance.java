@@ -164,7 +164,7 @@ final class NodeInstance {
                 .replaceDamagedStores(
                         new RangeLayout(clusterIdentity.rangeCount()),
                         configuration.memory().getStoreBytes(),
-                        diskMeter.getReservations()::getFreeBytes,
+                        diskMeter.getReservations(),
                         () -> readMemberPosition(identity.nodeId()),
                         stopSignal::isDone);
         NodeStorage storage = addResource(NodeStorage.startOpening(

@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.server.directory.StoreRecovery;
+import io.rangeview.storage.space.DiskReservations;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -102,7 +103,7 @@ class DamagedStoreTest {
                     .replaceDamagedStores(
                             new RangeLayout(4),
                             256 << 20,
-                            freeBytes,
+                            new DiskReservations(freeBytes),
                             () -> new StoreRecovery.MemberPosition(number - 1, 3),
                             () -> false);
             assertThat(directory.resolve("set-aside-base-1/incomplete-salvage")).exists();

@@ -2,7 +2,6 @@ package io.rangeview.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.space.DiskReservations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,7 @@ final class DiskMeterTest {
     void subtractsTheSalvageReserveWhileASalvageIsIncomplete(@TempDir Path dataDirectory) throws IOException {
         Path marker = Files.createFile(
                 Files.createDirectory(dataDirectory.resolve("set-aside-base-1")).resolve("incomplete-salvage"));
-        long reserveBytes = new StoreRecovery(dataDirectory).measureReservedBytes();
+        long reserveBytes = Math.max(128L << 20, dataDirectory.toFile().getTotalSpace() / 20);
         assertThat(reserveBytes).isGreaterThan(DiskReservations.MIN_BULK_HEADROOM_BYTES);
         AtomicLong freeBytes = new AtomicLong(reserveBytes + 7);
         DiskMeter meter = new DiskMeter(dataDirectory, freeBytes::get);

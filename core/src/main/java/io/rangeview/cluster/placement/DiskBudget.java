@@ -2,6 +2,7 @@ package io.rangeview.cluster.placement;
 
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.storage.space.DiskReservations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +12,6 @@ import java.util.Map;
  * assumed to have the mean size. One with a hot view partition counts as several replicas, by the size that its nodes report.
  */
 final class DiskBudget {
-    private static final long MIN_RESERVE_BYTES = 64L << 20;
-
-    /** Moves leave this fraction of a node's capacity free, for compaction and growth. */
-    private static final double RESERVE_FRACTION = 0.15;
-
     private static final int MAX_WEIGHT = 1 << 16;
 
     private final Map<Long, DiskUsage> diskUsages;
@@ -48,23 +44,23 @@ final class DiskBudget {
         return 1 + Math.clamp(Math.round(extraReplicas), 0, MAX_WEIGHT);
     }
 
-    /** Returns whether the node keeps its reserve with {@code replicaCount} more replicas; false without a report. */
+    /** Returns whether the node keeps its placement margin with {@code replicaCount} more replicas; false without a report. */
     boolean hasRoomFor(long nodeId, int replicaCount) {
         DiskUsage usage = diskUsages.get(nodeId);
-        return usage != null && usage.freeBytes() - replicaCount * replicaBytes >= getReserveBytes(usage);
+        return usage != null && usage.freeBytes() - replicaCount * replicaBytes >= computeMarginBytes(usage);
     }
 
     boolean hasReport(long nodeId) {
         return diskUsages.containsKey(nodeId);
     }
 
-    /** Returns whether the node has used half of its reserve, so that copies to it must stop. */
+    /** Returns whether the node has used half of its placement margin, so that copies to it must stop. */
     boolean isNearlyFull(long nodeId) {
         DiskUsage usage = diskUsages.get(nodeId);
-        return usage != null && usage.freeBytes() < getReserveBytes(usage) / 2;
+        return usage != null && usage.freeBytes() < computeMarginBytes(usage) / 2;
     }
 
-    private static long getReserveBytes(DiskUsage usage) {
-        return Math.max(MIN_RESERVE_BYTES, (long) (RESERVE_FRACTION * (usage.freeBytes() + usage.usedBytes())));
+    private static long computeMarginBytes(DiskUsage usage) {
+        return DiskReservations.computePlacementMarginBytes(usage.freeBytes(), usage.usedBytes());
     }
 }

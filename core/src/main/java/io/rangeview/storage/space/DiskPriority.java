@@ -2,6 +2,9 @@ package io.rangeview.storage.space;
 
 /** The kinds of writers, in the order in which they stop as a disk fills. */
 public enum DiskPriority {
+    /** The copy of a damaged store that does not fit whole. */
+    PARTIAL_SALVAGE,
+
     /** Snapshots, copies, builds, restores, extractions, spill files, and log entries that only a lagging reader needs. */
     BULK,
 

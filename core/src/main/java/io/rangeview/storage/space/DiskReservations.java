@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A writer that can stop at any time compares {@link #getAvailableBytes} with its next step. One that cannot holds a {@link
  * Reservation}. The stores' unflushed writes and running collections count as reserved. Beyond that, each {@link DiskPriority} leaves a
- * headroom for the later ones. It depends on the size of the node's data and not of the volume, which other programs may share.
+ * headroom for the later ones. It depends on the size of the node's data and not of the volume, which other programs may share;
+ * only a partial salvage, which cannot know that size yet, leaves a part of the volume.
  */
 public final class DiskReservations {
     /** The headroom of {@link DiskPriority#BULK} on an empty node. */
@@ -27,6 +28,14 @@ public final class DiskReservations {
     /** A job that pauses leaves client writes this fraction of the stored bytes. */
     private static final int BULK_MARGIN_DIVISOR = 50;
 
+    /** A partial salvage leaves this fraction of the volume to the Raft log, compactions and new writes. */
+    private static final int SALVAGE_HEADROOM_DIVISOR = 20;
+
+    private static final long MIN_SALVAGE_HEADROOM_BYTES = 128L << 20;
+
+    /** Moves leave this fraction of a node's capacity free, for compaction and growth. */
+    private static final double PLACEMENT_MARGIN_FRACTION = 0.15;
+
     /** Equal disks differ by less than this fraction of the stored bytes, so all are nearly full when the first is full. */
     private static final int NEARLY_FULL_DIVISOR = 8;
 
@@ -36,7 +45,8 @@ public final class DiskReservations {
     private final LongSupplier freeBytesSupplier;
     private final List<Store> stores = new ArrayList<>();
     private final List<Reservation> reservations = new ArrayList<>();
-    private long minBulkHeadroomBytes;
+    private long volumeBytes;
+    private boolean hasIncompleteSalvage;
     private boolean isFull;
 
     /** {@code freeBytesSupplier} returns the usable space of the volume, and must not block. */
@@ -53,9 +63,30 @@ public final class DiskReservations {
         stores.add(store);
     }
 
-    /** Makes {@link DiskPriority#BULK} leave at least {@code byteCount}. */
-    public synchronized void setMinBulkHeadroomBytes(long byteCount) {
-        minBulkHeadroomBytes = byteCount;
+    /**
+     * Returns the part of a node's {@code bulkBytes} on which the cluster places no replica, so that no move has to pause.
+     *
+     * @param bulkBytes available to {@link DiskPriority#BULK}
+     */
+    public static long computePlacementMarginBytes(long bulkBytes, long storedBytes) {
+        return Math.max(MIN_BULK_HEADROOM_BYTES, (long) (PLACEMENT_MARGIN_FRACTION * (bulkBytes + storedBytes)));
+    }
+
+    public synchronized void setVolumeBytes(long byteCount) {
+        volumeBytes = byteCount;
+    }
+
+    public synchronized long getVolumeBytes() {
+        return volumeBytes;
+    }
+
+    /** While the disk holds a store whose copy did not fit, {@link DiskPriority#BULK} leaves the headroom of that copy too. */
+    public synchronized void setIncompleteSalvage(boolean isIncomplete) {
+        hasIncompleteSalvage = isIncomplete;
+    }
+
+    public synchronized boolean hasIncompleteSalvage() {
+        return hasIncompleteSalvage;
     }
 
     /** Returns the free space of the volume, reserved or not. */
@@ -126,9 +157,10 @@ public final class DiskReservations {
 
     private long computeHeadroomBytes(DiskPriority priority) {
         return switch (priority) {
+            case PARTIAL_SALVAGE -> Math.max(MIN_SALVAGE_HEADROOM_BYTES, volumeBytes / SALVAGE_HEADROOM_DIVISOR);
             case BULK ->
                 Math.max(
-                        minBulkHeadroomBytes,
+                        hasIncompleteSalvage ? computeHeadroomBytes(DiskPriority.PARTIAL_SALVAGE) : 0,
                         MIN_BULK_HEADROOM_BYTES + computeCompactionBytes() + getStoredBytes() / BULK_MARGIN_DIVISOR);
             case WRITE -> MIN_WRITE_HEADROOM_BYTES + computeCompactionBytes();
             case RECLAIM -> RECLAIM_HEADROOM_BYTES;

@@ -7,6 +7,8 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
 import io.rangeview.storage.DurableFiles;
 import io.rangeview.storage.range.RangeDirectories;
+import io.rangeview.storage.space.DiskPriority;
+import io.rangeview.storage.space.DiskReservations;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +18,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -43,10 +44,6 @@ public record StoreRecovery(Path dataDirectory) {
     private static final String BASE_DIRECTORY = "base";
     static final String SALVAGED_DIRECTORY = "salvaged-base";
     private static final String INCOMPLETE_FILE = "incomplete-salvage";
-    private static final long MIN_RESERVED_BYTES = 128L << 20;
-
-    /** A copy that does not fit leaves this fraction of the volume to the Raft log, compactions and new writes. */
-    private static final int RESERVED_SPACE_DIVISOR = 20;
 
     /** The compactions of the copy get this fraction of the store's size. */
     private static final int COMPACTION_SPACE_DIVISOR = 4;
@@ -67,7 +64,6 @@ public record StoreRecovery(Path dataDirectory) {
     /**
      * Replaces the stores that are marked as damaged.
      *
-     * @param freeBytes measures the usable space of the data directory's volume
      * @param memberPosition reads the stored metadata
      * @throws CorruptionException without a store directory, if the base store cannot be salvaged
      * @throws CancellationException once {@code isCancelled} is true; the next call then starts again
@@ -75,7 +71,7 @@ public record StoreRecovery(Path dataDirectory) {
     public void replaceDamagedStores(
             RangeLayout layout,
             long memoryBytes,
-            LongSupplier freeBytes,
+            DiskReservations disk,
             Supplier<MemberPosition> memberPosition,
             BooleanSupplier isCancelled) {
         try {
@@ -93,8 +89,8 @@ public record StoreRecovery(Path dataDirectory) {
                 // A sole node has no other source for an omitted range, so it uses all space.
                 boolean mayOmitRanges = position.memberCount() > 1;
                 BooleanSupplier hasFreeSpace = mayOmitRanges
-                        ? createSpaceCheck(dataDirectory.resolve(BASE_DIRECTORY), freeBytes)
-                        : () -> freeBytes.getAsLong() > 0;
+                        ? createSpaceCheck(dataDirectory.resolve(BASE_DIRECTORY), disk)
+                        : () -> disk.getFreeBytes() > 0;
                 try {
                     salvageBaseStore(
                             temporaryDirectory,
@@ -114,7 +110,7 @@ public record StoreRecovery(Path dataDirectory) {
                                     layout,
                                     memberPosition.get(),
                                     memoryBytes,
-                                    createSpaceCheck(source, freeBytes),
+                                    createSpaceCheck(source, disk),
                                     isCancelled));
                 }
             }
@@ -123,9 +119,9 @@ public record StoreRecovery(Path dataDirectory) {
         }
     }
 
-    /** Returns the free bytes that snapshots must not use, because the disk still holds a store whose copy did not fit. It blocks. */
-    public long measureReservedBytes() {
-        return listIncompleteSalvages().isEmpty() ? 0 : computeReserveBytes();
+    /** Returns whether the disk still holds a store whose copy did not fit. It blocks. */
+    public boolean hasIncompleteSalvage() {
+        return !listIncompleteSalvages().isEmpty();
     }
 
     /** Makes a finished copy the base store, if there is one. This may be repeated after a crash. */
@@ -175,17 +171,9 @@ public record StoreRecovery(Path dataDirectory) {
                 : Stream.of(stores).map(File::toPath).sorted().toList();
     }
 
-    private long computeReserveBytes() {
-        return Math.max(MIN_RESERVED_BYTES, dataDirectory.toFile().getTotalSpace() / RESERVED_SPACE_DIVISOR);
-    }
-
-    private BooleanSupplier createSpaceCheck(Path storeDirectory, LongSupplier freeBytes) {
-        if (freeBytes.getAsLong() >= measureCopyBytes(storeDirectory)) {
-
-            return () -> true;
-        }
-        long reserveBytes = computeReserveBytes();
-        return () -> freeBytes.getAsLong() > reserveBytes;
+    private static BooleanSupplier createSpaceCheck(Path storeDirectory, DiskReservations disk) {
+        boolean fitsWhole = disk.getFreeBytes() >= measureCopyBytes(storeDirectory);
+        return () -> fitsWhole || disk.hasSpace(DiskPriority.PARTIAL_SALVAGE);
     }
 
     private void salvageBaseStore(Path targetDirectory, BaseStoreCopier copier, boolean mayOmitRanges)

@@ -10,6 +10,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Path;
@@ -49,11 +50,11 @@ final class StoreRecoveryTest {
     void omitsTheRangesThatDoNotFitAndReservesSpaceUntilTheyAreCopied(int memberCount) {
         replaceStores(100, memberCount, false);
         assertThat(dataDirectory.resolve("base/CURRENT")).exists();
-        assertThat(new StoreRecovery(dataDirectory).measureReservedBytes()).isPositive();
+        assertThat(new StoreRecovery(dataDirectory).hasIncompleteSalvage()).isTrue();
 
         replaceStores(Long.MAX_VALUE, memberCount, false);
         assertThat(dataDirectory.resolve("set-aside-base-1/CURRENT")).exists();
-        assertThat(new StoreRecovery(dataDirectory).measureReservedBytes()).isZero();
+        assertThat(new StoreRecovery(dataDirectory).hasIncompleteSalvage()).isFalse();
     }
 
     @Test
@@ -86,7 +87,7 @@ final class StoreRecoveryTest {
                 .replaceDamagedStores(
                         LAYOUT,
                         MEMORY_BYTES,
-                        () -> freeBytes,
+                        new DiskReservations(() -> freeBytes),
                         () -> new StoreRecovery.MemberPosition(0, memberCount),
                         () -> isCancelled);
     }
