@@ -1,6 +1,7 @@
 package io.rangeview.storage;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Data that was durable is missing, is unreadable or fails its checksum. */
@@ -8,6 +9,7 @@ public final class CorruptionException extends StorageException {
     private static final long serialVersionUID = 1;
 
     private transient @Nullable Path storeDirectory;
+    private transient List<String> tableFileNames = List.of();
 
     public CorruptionException(String message) {
         super(message);
@@ -26,6 +28,17 @@ public final class CorruptionException extends StorageException {
     public CorruptionException confineToStore(@Nullable Path directory) {
         storeDirectory = directory;
         return this;
+    }
+
+    /** Records the table files in which the damage was found, and returns this exception. */
+    public CorruptionException confineToTableFiles(List<String> fileNames) {
+        tableFileNames = fileNames;
+        return this;
+    }
+
+    /** Returns the names of the damaged table files, or an empty list if the damage is elsewhere. */
+    public List<String> getTableFileNames() {
+        return tableFileNames;
     }
 
     /** Returns the directory of the only damaged store, or null if the node can trust none of its data. */

@@ -109,8 +109,10 @@ final class NodeInstance {
                 LOGGER.error("This node cannot trust its data and stops serving it: {}", detail);
                 directory.markUntrusted(detail);
             } else if (reason instanceof StopReason.DamagedStore damage) {
-                LOGGER.error("This node restarts to replace a damaged store: {}", damage.detail());
-                StoreRecovery.markDamaged(damage.storeDirectory(), damage.detail());
+                LOGGER.error(
+                        "This node restarts to replace a damaged store: {}",
+                        damage.mark().reason());
+                damage.mark().writeMark(damage.storeDirectory());
             }
         } finally {
             closeResources();

@@ -3,6 +3,7 @@ package io.rangeview.server;
 import io.rangeview.cluster.metadata.OutdatedRecoveryException;
 import io.rangeview.cluster.metadata.UnsupportedVersionException;
 import io.rangeview.server.config.ConfigurationException;
+import io.rangeview.server.directory.DamageMark;
 import io.rangeview.storage.CorruptionException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public sealed interface StopReason {
     record UntrustedData(String detail) implements StopReason {}
 
     /** One store is damaged. The node replaces it, and keeps its id and its other data. */
-    record DamagedStore(Path storeDirectory, String detail) implements StopReason {}
+    record DamagedStore(Path storeDirectory, DamageMark mark) implements StopReason {}
 
     /** The data is intact, and the node can continue when the disk has free space. */
     record FullDisk(String detail) implements StopReason {}
@@ -46,7 +47,9 @@ public sealed interface StopReason {
             if (cause instanceof CorruptionException corruption) {
                 String detail = String.valueOf(cause.getMessage());
                 Path storeDirectory = corruption.getStoreDirectory();
-                return storeDirectory == null ? new UntrustedData(detail) : new DamagedStore(storeDirectory, detail);
+                return storeDirectory == null
+                        ? new UntrustedData(detail)
+                        : new DamagedStore(storeDirectory, new DamageMark(detail, corruption.getTableFileNames()));
             }
             if (cause instanceof ConfigurationException
                     || cause instanceof OutdatedRecoveryException

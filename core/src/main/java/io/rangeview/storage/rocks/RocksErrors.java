@@ -3,11 +3,16 @@ package io.rangeview.storage.rocks;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Sorts RocksDB's errors into damaged data, which peers can replace, and other failures, which need an operator. */
 final class RocksErrors {
+    /** RocksDB names a file only in the text of its status. */
+    private static final Pattern TABLE_FILE_NAME = Pattern.compile("\\d+\\.sst\\b");
+
     private RocksErrors() {}
 
     static StorageException translate(Path directory, RocksDBException exception) {
@@ -25,7 +30,12 @@ final class RocksErrors {
                 && CorruptionException.isUnreadableSector(exception);
         if (isFileMissing || isUnreadable || (status != null && status.getCode() == Status.Code.Corruption)) {
             return new CorruptionException("the store in " + directory + " is damaged: " + detail, exception)
-                    .confineToStore(directory);
+                    .confineToStore(directory)
+                    .confineToTableFiles(TABLE_FILE_NAME
+                            .matcher(detail)
+                            .results()
+                            .map(MatchResult::group)
+                            .toList());
         }
         return new StorageException("the store in " + directory + " failed: " + detail, exception);
     }

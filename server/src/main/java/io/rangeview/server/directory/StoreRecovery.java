@@ -1,7 +1,5 @@
 package io.rangeview.server.directory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
@@ -51,14 +49,9 @@ public record StoreRecovery(Path dataDirectory) {
     /** The index of this node among the members. Each starts its copy at another range, so that they omit different ones. */
     public record MemberPosition(int index, int memberCount) {}
 
-    /** Records durably that the next start must replace the store, which may still be open. */
+    /** Writes a {@link DamageMark} for the whole store. */
     public static void markDamaged(Path storeDirectory, String reason) {
-        try {
-            Directories.createDurably(storeDirectory);
-            DurableFiles.writeFile(storeDirectory.resolve(DAMAGED_FILE), reason.getBytes(UTF_8));
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot mark " + storeDirectory + " as damaged: " + exception, exception);
-        }
+        new DamageMark(reason, List.of()).writeMark(storeDirectory);
     }
 
     /**

@@ -1,7 +1,5 @@
 package io.rangeview.server.directory;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.schema.KeyRange;
@@ -40,9 +38,8 @@ record ViewStoreSalvage(Path directory, RangeLayout layout) {
      * @return false if the whole store must be replaced
      */
     boolean tryRemoveDamagedFiles() throws IOException {
-        Path markFile = directory.resolve(RangeDirectories.DAMAGED_FILE);
-        String reason = Files.readString(markFile, ISO_8859_1);
-        if (!reason.contains(".sst")) {
+        List<String> markedNames = DamageMark.readMark(directory).tableFileNames();
+        if (markedNames.isEmpty()) {
             return false;
         }
         Path salvagedFile = directory.resolve(SALVAGED_FILE);
@@ -50,9 +47,10 @@ record ViewStoreSalvage(Path directory, RangeLayout layout) {
                 System.currentTimeMillis() - salvagedFile.toFile().lastModified() < RECURRENCE_INTERVAL.toMillis();
         try (TableFiles files = new TableFiles(directory, RocksOptions.Role.VIEW)) {
             List<TableFile> damagedFiles = files.listFiles().stream()
-                    .filter(file -> reason.contains("/" + file.path().getFileName())
-                            || Files.notExists(file.path())
-                            || (isRecurring && !file.isIntact()))
+                    .filter(file ->
+                            markedNames.contains(file.path().getFileName().toString())
+                                    || Files.notExists(file.path())
+                                    || (isRecurring && !file.isIntact()))
                     .toList();
             if ((isRecurring && damagedFiles.isEmpty())
                     || !damagedFiles.stream().allMatch(ViewStoreSalvage::isReplaceable)) {
@@ -63,7 +61,7 @@ record ViewStoreSalvage(Path directory, RangeLayout layout) {
             LOGGER.warn("Cannot keep any range of the view store: {}", exception.getMessage());
             return false;
         }
-        Files.move(markFile, salvagedFile, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(directory.resolve(RangeDirectories.DAMAGED_FILE), salvagedFile, StandardCopyOption.ATOMIC_MOVE);
         Directories.sync(directory);
         return true;
     }
