@@ -84,7 +84,6 @@ public final class ClusterDatabase implements Database {
         this.memory = firstShard.memory();
         this.readRouter = new ReadRouter(metadataService, firstShard, this::getCoordinator);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
-        new FormatUpgrader(this, loop, this::readLargeColumns).start();
         reachableNodeIds.add(nodeId);
         reachableNodeIds.addAll(firstShard.transport().getReachablePeers());
         firstShard.transport().addPeerListener((peerId, isReachable) -> {
@@ -332,7 +331,8 @@ public final class ClusterDatabase implements Database {
                 .thenCompose(_ -> awaitSchema(schemaVersion, firstRange + MAX_PARALLEL_BARRIERS));
     }
 
-    private CompletableFuture<ReadResult> readLargeColumns(int tableId, int range) {
+    /** Returns the answer to a {@link RangeRequest.LargeColumnsRead}. */
+    public CompletableFuture<ReadResult> readLargeColumns(int tableId, int range) {
         return readRouter
                 .startRead(range, new RangeRequest.LargeColumnsRead(tableId))
                 .thenApply(result -> requireNonNull(result));

@@ -11,6 +11,7 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
+import io.rangeview.coordinator.migration.FormatUpgrader;
 import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.flow.MinimumRates;
@@ -163,6 +164,7 @@ final class NodeAssembler implements ViewReplicaControl {
         Shard firstShard = shards.getFirst();
         ClusterDatabase database = new ClusterDatabase(
                 metadataService, shards.stream().map(Shard::getCoordinator).toList());
+        new FormatUpgrader(database, firstShard.getRuntime().loop()).start();
         var backupEnvironment = new TaskEnvironment(
                 firstShard.getRuntime(),
                 new TimedStorage(environment.backupStorage(), firstShard.getRuntime()),

@@ -5,10 +5,9 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A logged batch's position in the order that all its partitions follow. A batch starts at its driver timestamp, which keeps
+ * For a logged batch of release 0.3.0, its position in the order that all its partitions follow. A batch starts at its driver timestamp, which keeps
  * its client's order. The check of each part then raises it above the batches that the partition has already applied, so
  * no clock makes it lose to an acknowledged batch.
  *
@@ -20,17 +19,6 @@ public record BatchRank(long position, long timestampMicros, long batchId, int l
     public static final Comparator<BatchRank> ORDER = Comparator.comparingLong(BatchRank::position)
             .thenComparingLong(BatchRank::timestampMicros)
             .thenComparingLong(BatchRank::batchId);
-
-    /** Leaves room for raising. */
-    private static final long MAX_INITIAL_POSITION = Long.MAX_VALUE / 2;
-
-    /** Returns null for a batch with {@code USING TIMESTAMP}, which needs no other order. */
-    public static @Nullable BatchRank createInitial(WriteTimestamp timestamp, long batchId, int logRange) {
-        return timestamp.source() == WriteTimestamp.Source.EXPLICIT
-                ? null
-                : new BatchRank(
-                        Math.min(timestamp.micros(), MAX_INITIAL_POSITION), timestamp.micros(), batchId, logRange);
-    }
 
     public boolean isAbove(BatchRank other) {
         return ORDER.compare(this, other) > 0;
@@ -48,11 +36,6 @@ public record BatchRank(long position, long timestampMicros, long batchId, int l
                 0, new ByteWriter().writeLong(position).writeLong(maxPosition).toByteArray(), null, List.of());
     }
 
-    /** @param checkResult as in {@link #addCheckResult} */
-    public boolean exceedsCheckResult(@Nullable ReadResult checkResult) {
-        return checkResult != null && position > new ByteReader(checkResult.rows(), Long.BYTES, Long.BYTES).readLong();
-    }
-
     /** Returns the refusal of a batch for which no rank keeps the order of its client. */
     public RequestException createRefusal() {
         return new RequestException(
@@ -60,11 +43,6 @@ public record BatchRank(long position, long timestampMicros, long batchId, int l
                 "The write was not applied: its batch with timestamp " + timestampMicros
                         + " was overtaken by a later batch of the same client and by a batch of another client."
                         + " Retry to replace their values");
-    }
-
-    /** @param checkResult from {@link #toCheckResult}, or null if the check has not raised the rank */
-    public BatchRank addCheckResult(@Nullable ReadResult checkResult) {
-        return checkResult == null ? this : raiseTo(new ByteReader(checkResult.rows()).readLong());
     }
 
     @Override

@@ -4,16 +4,10 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A logged batch as releases up to 0.3.0 stored it. */
 public record LoggedBatch(List<PartitionWrite> parts) implements Encodable {
     public static final int MAX_PARTS = 1024;
-
-    public LoggedBatch withRank(@Nullable BatchRank rank) {
-        return new LoggedBatch(
-                parts.stream().map(part -> part.withBatchRank(rank)).toList());
-    }
 
     @Override
     public void writeTo(ByteWriter writer) {

@@ -11,7 +11,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
  * log, snapshots and scrubs cover them. Each key starts with the table id and the first token of its range.
  */
 public final class InternalTables {
-    /** The id of the {@link BatchLog}. That of a table's {@link ExpiryIndex} is this plus the table's id. */
+    /** The id of the batch log of release 0.3.0. That of a table's {@link ExpiryIndex} is this plus the table's id. */
     public static final int BATCH_LOG_ID = 1 << 30;
 
     private InternalTables() {}
@@ -29,12 +29,12 @@ public final class InternalTables {
         return tableId == BATCH_LOG_ID || schema.findStoredTable(tableId % BATCH_LOG_ID) != null;
     }
 
-    static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {
+    public static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {
         return new ByteWriter().writeRaw(keyspace.getRowKeys(tableId).start());
     }
 
     /** Returns a reader of what follows {@link #startKey}. */
-    static ByteReader readKey(byte[] key) {
+    public static ByteReader readKey(byte[] key) {
         return new ByteReader(key, RowKeys.TOKEN_PREFIX_BYTES, key.length - RowKeys.TOKEN_PREFIX_BYTES);
     }
 }

@@ -10,6 +10,7 @@ import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.edit.StampOrigin;
 import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.EvictedWrites;
+import io.rangeview.table.recent.PartitionHashes;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.state.RangeState;
 import java.util.concurrent.TimeUnit;

@@ -14,7 +14,6 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.Vote;
 import io.rangeview.runtime.ClusterClock;
-import io.rangeview.schema.Column;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.command.Command;
@@ -26,9 +25,11 @@ import io.rangeview.table.edit.StampOrigin;
 import io.rangeview.table.edit.WriteOrder;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
+import io.rangeview.table.migration.attempt.ReplacedTableCheck;
 import io.rangeview.table.migration.rank.RankCheck;
 import io.rangeview.table.recent.EvictedListEdits;
 import io.rangeview.table.recent.EvictedWrites;
+import io.rangeview.table.recent.PartitionHashes;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
@@ -49,9 +50,6 @@ import org.jspecify.annotations.Nullable;
 public final class OvertakeCheck {
     /** A write that has been in flight for so long may be a speculative execution. */
     static final long MIN_SPECULATION_AGE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
-
-    /** An idle range retains a write for longer, but its repetition then counts as deliberate. */
-    private static final long MAX_RETRY_AGE_MICROS = TimeUnit.MINUTES.toMicros(2);
 
     private final RangeState state;
     private final BaseTable table;
@@ -120,7 +118,10 @@ public final class OvertakeCheck {
     /** @throws RequestException if the write may be a late attempt that no stored stamp would stop */
     public void checkAttempt() {
         if (write.timestamp().attempt() == null) {
-            checkReplacedTables();
+            if (overtake != null && !kind.isBatchPart()) {
+                new ReplacedTableCheck(table.getTable(), write, incoming, keepsTimestamp, this::isIssuedLater)
+                        .checkAttempt(state.getRecentWrites());
+            }
         } else if (!kind.isBatchPart() && !isSuperseded()) {
             AttemptCheck.checkAttempt(state, table.getTable(), write.timestamp(), incoming);
         }
@@ -178,80 +179,6 @@ public final class OvertakeCheck {
                             " is below that of a write of the same client that reached one of its lists first, and a removal or"
                                     + " an index may depend on their order. Retry, or await each such write");
         }
-    }
-
-    /** Format 4 has this instead of {@link AttemptCheck}.
-     *
-     * @throws RequestException if another attempt of the write may have been applied before its table was truncated or dropped, or a column was dropped */
-    private void checkReplacedTables() {
-        if (overtake != null
-                && !kind.isBatchPart()
-                && incoming.timestampMicros() > incoming.proposalMicros() - MAX_RETRY_AGE_MICROS
-                && state.getRecentWrites().hasLaterWriteWithEqualValues(incoming, this::mayBeAttemptOnReplacedTable)) {
-            throw RequestException.createEarlierAttempt();
-        }
-    }
-
-    /** The Java driver's later attempt has a higher timestamp. So has an earlier write of a faster clock at the same address. */
-    private boolean mayBeAttemptOnReplacedTable(RecentWrite other) {
-        return other.isApplied()
-                && other.valueHash() == incoming.valueHash()
-                && (PartitionHashes.isOfReplacedTable(other.partitionHash(), table.getTable(), incoming.partitionHash())
-                        || hasWrittenReplacedColumn(other))
-                && other.proposalMicros() > incoming.proposalMicros() - MAX_RETRY_AGE_MICROS
-                && other.rows().stream()
-                        .anyMatch(row -> incoming.rows().stream().anyMatch(row::mayShareRowWith))
-                && (other.timestampMicros() == incoming.timestampMicros()
-                        || (!keepsTimestamp && (write.timestamp().issueTime().isDelayed() || isIssuedLater(other))));
-    }
-
-    /** Returns whether {@code other} wrote a column of this partition that is now dropped, and this write has another in its place. */
-    private boolean hasWrittenReplacedColumn(RecentWrite other) {
-        if (other.partitionHash() != incoming.partitionHash()) {
-            return false;
-        }
-        long otherMask = computeWrittenCells(other);
-        long ownMask = computeWrittenCells(incoming);
-        if ((ownMask & otherMask & RowAccess.OTHER_COLUMNS_BIT) != 0
-                && hasReplacedUnmaskedColumnSince(other.proposalMicros())) {
-            return true;
-        }
-        if ((ownMask & ~otherMask) == 0) {
-            return false;
-        }
-        long existingMask = table.getTable().getColumns().stream()
-                .mapToLong(column -> RowAccess.getColumnBit(column.id()))
-                .reduce(RowAccess.LIVENESS_BIT | RowAccess.OTHER_COLUMNS_BIT, (left, right) -> left | right);
-        return (otherMask & ~existingMask) != 0;
-    }
-
-    /** The columns that share {@link RowAccess#OTHER_COLUMNS_BIT} can be told apart only by the time of their drop. */
-    private boolean hasReplacedUnmaskedColumnSince(long startMicros) {
-        long startMillis = TimeUnit.MICROSECONDS.toMillis(startMicros - ClusterClock.TOLERANCE_MICROS);
-        return table.getTable().droppedColumns().entrySet().stream().anyMatch(drop -> {
-            Column successor = drop.getValue().droppedAtMillis() < startMillis
-                    ? null
-                    : table.getTable().findColumn(drop.getKey());
-            return successor != null
-                    && RowAccess.getColumnBit(successor.id()) == RowAccess.OTHER_COLUMNS_BIT
-                    && write.operations().stream().anyMatch(operation -> storesValue(operation, successor.id()));
-        });
-    }
-
-    private static boolean storesValue(RowOperation operation, int columnId) {
-        return switch (operation) {
-            case RowOperation.Timestamped(long _, RowOperation statement) -> storesValue(statement, columnId);
-            case RowOperation.Upsert upsert ->
-                upsert.assignments().stream()
-                                .anyMatch(assignment -> assignment.columnId() == columnId && assignment.value() != null)
-                        || upsert.elementUpdates().stream().anyMatch(update -> update.columnId() == columnId);
-            default -> false;
-        };
-    }
-
-    private static long computeWrittenCells(RecentWrite recentWrite) {
-        return recentWrite.rows().stream().mapToLong(RowAccess::writtenMask).reduce(0, (left, right) -> left | right)
-                & RowAccess.ALL_CELLS;
     }
 
     /**

@@ -152,7 +152,7 @@ public final class RangeScan implements AutoCloseable {
     }
 
     /** Makes the scan read only the large cells that its visitor loads, and returns this scan. */
-    RangeScan skipLargeCells() {
+    public RangeScan skipLargeCells() {
         checksLargeCells = false;
         return this;
     }

@@ -9,7 +9,6 @@ import static io.rangeview.table.apply.TestRange.deleteRow;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.IssueTime;
@@ -111,7 +110,7 @@ class BatchBeforeConditionTest {
         applyWrite(
                 WriteKind.BATCH_PART,
                 createWrite(createTimestamp(2), update(1, NOTE, "later"))
-                        .withBatchRank(BatchRank.createInitial(createTimestamp(2), 2, 0)));
+                        .withBatchRank(Format4Ranks.createInitialRank(createTimestamp(2), 2, 0)));
         applyWrite(WriteKind.BATCH_CHECK, createPart("new"));
         PartitionWrite write = createWrite(WriteTimestamp.NONE, update(1, DEPOT, "south"))
                 .withConditions(createConditionalWrite().conditions());
@@ -121,7 +120,7 @@ class BatchBeforeConditionTest {
 
     private static PartitionWrite createPart(String note) {
         return createWrite(createTimestamp(1), update(1, DEPOT, "north"), update(1, NOTE, note))
-                .withBatchRank(BatchRank.createInitial(createTimestamp(1), 1, 0));
+                .withBatchRank(Format4Ranks.createInitialRank(createTimestamp(1), 1, 0));
     }
 
     private static PartitionWrite createConditionalWrite() {

@@ -47,7 +47,7 @@ class BatchOrderTest {
 
         Batch(WriteTimestamp timestamp, RowOperation... operations) {
             write = ExtendedRange.createWrite(timestamp, operations).toBatchPart(timestamp);
-            initialRank = BatchRank.createInitial(timestamp, batchCount++, 0);
+            initialRank = Format4Ranks.createInitialRank(timestamp, batchCount++, 0);
             rank = initialRank;
         }
 
@@ -60,7 +60,7 @@ class BatchOrderTest {
         void checkPart(int rangeIndex) {
             WriteOutcome outcome = applyWrite(rangeIndex, WriteKind.BATCH_CHECK, write.withBatchRank(initialRank));
             uncheckedRanges.remove(Integer.valueOf(rangeIndex));
-            rank = rank.addCheckResult(outcome.currentRows());
+            rank = Format4Ranks.addCheckResult(rank, outcome.currentRows());
             if (outcome.failure() != null) {
                 cancelParts();
             }
@@ -279,7 +279,7 @@ class BatchOrderTest {
     void plainWriteCancelsAnOrphanedCheckOfItsPartition() {
         WideRange range = new WideRange(1, 0);
         PartitionWrite write = range.createWrite(List.of(WideRange.assignBlobs(0, 1, 1)));
-        BatchRank rank = BatchRank.createInitial(WriteTimestamp.NONE, 1, 0);
+        BatchRank rank = Format4Ranks.createInitialRank(WriteTimestamp.NONE, 1, 0);
         range.applyWrite(WriteKind.BATCH_CHECK, write.withBatchRank(rank));
         range.nowMicros += BatchOrder.ABORT_DELAY_MICROS;
         range.applyWrite(WriteKind.PLAIN, write);
@@ -317,7 +317,8 @@ class BatchOrderTest {
         EncodedWrite log = new EncodedWrite(
                 WriteKind.BATCH_LOG,
                 1,
-                new LoggedBatch(List.of(batch.write)).withRank(batch.rank).toBytes());
+                Format4Ranks.rankBatch(new LoggedBatch(List.of(batch.write)), batch.rank)
+                        .toBytes());
 
         if (isLoggedFirst) {
             assertThat(applyToLoggingRange(log)).isEmpty();

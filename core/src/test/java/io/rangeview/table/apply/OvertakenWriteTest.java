@@ -16,7 +16,6 @@ import static io.rangeview.table.apply.TestRange.deleteStops;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.request.BatchRank;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
@@ -518,7 +517,7 @@ class OvertakenWriteTest {
     void indexWriteWaitsForACheckedAssignmentOfItsWriter() {
         write(createPipelined(0), assign(1, WAYPOINTS, encodeTexts("old")));
         PartitionWrite part = createWrite(createPipelined(1), assign(1, WAYPOINTS, encodeTexts("first", "second")))
-                .withBatchRank(BatchRank.createInitial(createPipelined(1), 1, 0));
+                .withBatchRank(Format4Ranks.createInitialRank(createPipelined(1), 1, 0));
         RowOperation indexWrite =
                 updateElements(1, WAYPOINTS, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeText("set"));
         apply(WriteKind.BATCH_CHECK, part);
@@ -764,7 +763,7 @@ class OvertakenWriteTest {
     @Test
     void conditionSeesAnEarlierCheckedBatchOfItsWriter() {
         PartitionWrite part = createWrite(createPipelined(1), update(1, DEPOT, "north"))
-                .withBatchRank(BatchRank.createInitial(createPipelined(1), 1, 0));
+                .withBatchRank(Format4Ranks.createInitialRank(createPipelined(1), 1, 0));
         apply(WriteKind.BATCH_CHECK, part);
         boolean wasApplied = isApplied(createPipelined(2), createNullCondition(DEPOT), update(1, DEPOT, "south"));
         apply(WriteKind.BATCH_PART, part);

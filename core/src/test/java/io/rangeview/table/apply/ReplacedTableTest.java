@@ -5,7 +5,6 @@ import static io.rangeview.table.apply.TestRange.NOW_MICROS;
 import static io.rangeview.table.apply.TestRange.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.request.BatchRank;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -174,7 +173,8 @@ final class ReplacedTableTest {
                         List.of(operation),
                         timestamp,
                         true)
-                .withBatchRank(kind == WriteKind.PLAIN ? null : BatchRank.createInitial(timestamp, table.id(), 0));
+                .withBatchRank(
+                        kind == WriteKind.PLAIN ? null : Format4Ranks.createInitialRank(timestamp, table.id(), 0));
         WriteId id = new WriteId(2, range.createWriteId().sequence(), 0, resendHash);
         RequestException failure =
                 range.range.apply(range.encodeWrite(id, kind, write)).getFirst().failure();

@@ -6,10 +6,11 @@ import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.apply.Format4Ranks;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
-import io.rangeview.table.internal.BatchLog;
+import io.rangeview.table.migration.batchrecord.BatchLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -42,9 +43,10 @@ final class RandomBatches {
 
     private void checkParts(LoggedBatch unrankedBatch, long resendHash) {
         BatchRank rank = recorder.hasFormat4()
-                ? BatchRank.createInitial(unrankedBatch.parts().getFirst().timestamp(), ++batchCount, 0)
+                ? Format4Ranks.createInitialRank(
+                        unrankedBatch.parts().getFirst().timestamp(), ++batchCount, 0)
                 : null;
-        LoggedBatch batch = unrankedBatch.withRank(rank);
+        LoggedBatch batch = Format4Ranks.rankBatch(unrankedBatch, rank);
         List<WriteOutcome> outcomes = new ArrayList<>();
         for (PartitionWrite part : batch.parts()) {
             EncodedWrite check = EncodedWrite.create(WriteKind.BATCH_CHECK, part);
@@ -73,10 +75,12 @@ final class RandomBatches {
         BatchRank rank = initialRank == null
                 ? null
                 : outcomes.stream()
-                        .map(outcome -> initialRank.addCheckResult(outcome.currentRows()))
+                        .map(outcome -> Format4Ranks.addCheckResult(initialRank, outcome.currentRows()))
                         .max(BatchRank.ORDER)
                         .orElseThrow();
-        if (rank != null && outcomes.stream().anyMatch(outcome -> rank.exceedsCheckResult(outcome.currentRows()))) {
+        if (rank != null
+                && outcomes.stream()
+                        .anyMatch(outcome -> Format4Ranks.exceedsCheckResult(rank, outcome.currentRows()))) {
             cancelParts(batch);
             return;
         }
@@ -86,7 +90,7 @@ final class RandomBatches {
                         .mapToLong(PartitionWrite::schemaVersion)
                         .max()
                         .orElseThrow(),
-                batch.withRank(rank).toBytes());
+                Format4Ranks.rankBatch(batch, rank).toBytes());
         WriteId id = clients.createWriteId(resendHash);
         clients.sendRequest(id, write, 1, outcome -> {
             if (random.nextInt(5) == 0) {
@@ -94,7 +98,7 @@ final class RandomBatches {
             }
             List<BatchLog.Key> keys = recorder.getPendingWork().batches();
             if (!keys.isEmpty() && keys.getLast().index() == recorder.getRange().getAppliedIndex()) {
-                deliverParts(keys.getLast(), batch.withRank(rank));
+                deliverParts(keys.getLast(), Format4Ranks.rankBatch(batch, rank));
             } else {
                 cancelParts(batch);
             }

@@ -8,7 +8,7 @@ import io.rangeview.table.changelog.BatchDecision;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.RowBuffer;
-import io.rangeview.table.internal.BatchLog;
+import io.rangeview.table.migration.batchrecord.BatchLog;
 import io.rangeview.table.order.ResendCheck;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.state.RangeState;

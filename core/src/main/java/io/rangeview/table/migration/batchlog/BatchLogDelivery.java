@@ -6,7 +6,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
-import io.rangeview.table.internal.BatchLog;
+import io.rangeview.table.migration.batchrecord.BatchLog;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,10 +1,11 @@
-package io.rangeview.coordinator;
+package io.rangeview.coordinator.migration;
 
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.runtime.EventLoop;
@@ -40,30 +41,22 @@ import org.slf4j.LoggerFactory;
  * <p>A base table whose partition key can omit fields ({@link PartitionKeys}) is scanned first. Meanwhile statements cannot
  * name a key with several encodings. If a stored key is not canonical, that lasts until the table is truncated.
  */
-final class FormatUpgrader {
+public final class FormatUpgrader {
     private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrader.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_PARALLEL_READS = 64;
 
-    private final Database database;
+    private final ClusterDatabase database;
     private final EventLoop loop;
-    private final LargeColumnsReader largeColumnsReader;
     private final Set<Integer> uncanonicalTableIds = new HashSet<>();
     private boolean isRunning;
 
-    @FunctionalInterface
-    interface LargeColumnsReader {
-        /** Returns the answer to a {@link RangeRequest.LargeColumnsRead}. */
-        CompletableFuture<ReadResult> readLargeColumns(int tableId, int range);
-    }
-
-    FormatUpgrader(Database database, EventLoop loop, LargeColumnsReader largeColumnsReader) {
+    public FormatUpgrader(ClusterDatabase database, EventLoop loop) {
         this.database = database;
         this.loop = loop;
-        this.largeColumnsReader = largeColumnsReader;
     }
 
-    void start() {
+    public void start() {
         database.addMetadataListener(loop, _ -> startAttempt());
     }
 
@@ -152,9 +145,8 @@ final class FormatUpgrader {
         }
         int baseTableId = requireNonNull(view.view()).baseTableId();
         return IntStream.range(firstRange, endRange)
-                .mapToObj(range -> largeColumnsReader
-                        .readLargeColumns(baseTableId, range)
-                        .thenApply(result -> namesKeyColumn(result, view)))
+                .mapToObj(range ->
+                        database.readLargeColumns(baseTableId, range).thenApply(result -> namesKeyColumn(result, view)))
                 .reduce(
                         CompletableFuture.completedFuture(false),
                         (left, right) -> left.thenCombine(right, Boolean::logicalOr))

@@ -1,4 +1,4 @@
-package io.rangeview.table.internal;
+package io.rangeview.table.migration.batchrecord;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
@@ -8,6 +8,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.CellSection;
 import java.util.List;
 

@@ -1,11 +1,10 @@
-package io.rangeview.repair;
+package io.rangeview.table.migration.bounds;
 
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
-import io.rangeview.table.snapshot.RowBoundsScan;
 import io.rangeview.table.state.RowBounds;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,10 +1,11 @@
-package io.rangeview.table.snapshot;
+package io.rangeview.table.migration.bounds;
 
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Store;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.DriftException;
+import io.rangeview.table.snapshot.RangeScan;
 import io.rangeview.table.state.RowBounds;
 import java.util.Optional;
 
