@@ -25,6 +25,8 @@ public enum MemoryUse {
 
     WRITE_PLANS(Group.WRITES, Scope.NODE, Reaction.WAIT, 2, 45),
     WAITING_STATEMENTS(Group.WRITES, Scope.NODE, Reaction.REFUSE, 2, 11.25),
+    /** Only counts: the size of the largest write is its limit. */
+    CHUNKED_ROWS(Group.WRITES, Scope.NODE, Reaction.REFUSE, 0, 15),
     WRITE_REQUESTS(Group.WRITES, Scope.SHARD_QUEUE, Reaction.REFUSE, 3, 15),
     WRITE_PROPOSALS(Group.WRITES, Scope.SHARD_QUEUE, Reaction.REFUSE, 3, 15),
 

@@ -39,10 +39,11 @@ final class Planner {
     private final Set<String> virtualKeyspaces = new HashSet<>();
     private final List<Table> systemTables = new ArrayList<>();
     private final JsonColumnsCache jsonColumns = new JsonColumnsCache();
-    private final ChunkStaging chunkStaging = new ChunkStaging();
+    private final ChunkStaging chunkStaging;
     private final PasswordHasher hasher;
 
-    Planner(List<VirtualTable> virtualTables, PasswordHasher hasher) {
+    Planner(List<VirtualTable> virtualTables, PasswordHasher hasher, ChunkStaging chunkStaging) {
+        this.chunkStaging = chunkStaging;
         this.hasher = hasher;
         for (VirtualTable virtualTable : virtualTables) {
             Table table = virtualTable.getTable();

@@ -33,6 +33,7 @@ import io.rangeview.query.term.FunctionBudget;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.ValueGenerator;
 import io.rangeview.query.write.BatchPlan;
+import io.rangeview.query.write.ChunkStaging;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;
@@ -102,7 +103,10 @@ public final class QueryProcessor {
         this.writePlanMemory = new PlanMemory(memory.getAccount(MemoryUse.WRITE_PLANS));
         this.readPlanMemory = new PlanMemory(memory.getAccount(MemoryUse.READ_PLANS));
         this.generator = new ValueGenerator(database::findClusterTimeMicros, random);
-        this.planner = new Planner(virtualTables, new PasswordHasher(ForkJoinPool.commonPool(), random));
+        this.planner = new Planner(
+                virtualTables,
+                new PasswordHasher(ForkJoinPool.commonPool(), random),
+                new ChunkStaging(memory.getAccount(MemoryUse.CHUNKED_ROWS)));
         this.authorizer = new Authorizer(database, isLoginRequired, planner.getVirtualKeyspaces());
         this.recorder = new StatementRecorder(database, random);
         this.auditLog = new AuditLog("cql", clock);

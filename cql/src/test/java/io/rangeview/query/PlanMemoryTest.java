@@ -123,7 +123,7 @@ final class PlanMemoryTest {
         Statement batch = StatementParser.parseStatement(
                         formatBatch(JSON_INSERT.repeat(500)), fixture.client.keyspace())
                 .statement();
-        Planner planner = new Planner(List.of(), null);
+        Planner planner = new Planner(List.of(), null, null);
         Schema schema = fixture.database.getMetadata().schema();
         planner.planStatement(batch, schema);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

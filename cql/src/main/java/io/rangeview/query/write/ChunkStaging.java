@@ -2,6 +2,7 @@ package io.rangeview.query.write;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.memory.MemoryAccount;
 import io.rangeview.query.api.CopyChunk;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
@@ -22,7 +23,7 @@ public final class ChunkStaging {
     private static final int MIN_RESERVED_BYTES = 1 << 20;
 
     private final Map<Long, StagedCopy> copiesByWriter = new HashMap<>();
-    private long writingBytes;
+    private final MemoryAccount memory;
 
     private static final class StagedCopy {
         final long attemptId;
@@ -36,6 +37,10 @@ public final class ChunkStaging {
         }
     }
 
+    public ChunkStaging(MemoryAccount memory) {
+        this.memory = memory;
+    }
+
     /**
      * Returns the whole copy after its last chunk, and otherwise null. The caller then passes it to {@link #releaseCopy}.
      *
@@ -47,10 +52,14 @@ public final class ChunkStaging {
             throw createInvalid("a chunk of " + chunk.bytes().length + " bytes at offset " + chunk.offset()
                     + " exceeds the total of " + chunk.totalBytes() + " bytes");
         }
-        copiesByWriter.values().removeIf(copy -> nowNanos - copy.lastChunkNanos > IDLE_TIMEOUT_NANOS);
+        Map.copyOf(copiesByWriter).forEach((id, copy) -> {
+            if (nowNanos - copy.lastChunkNanos > IDLE_TIMEOUT_NANOS || (id == writerId && chunk.offset() == 0)) {
+                copiesByWriter.remove(id);
+                releaseCopy(copy.bytes.length);
+            }
+        });
         if (chunk.offset() == 0) {
-            copiesByWriter.remove(writerId);
-            checkCapacity(chunk.totalBytes());
+            reserveCopy(chunk.totalBytes());
             copiesByWriter.put(writerId, new StagedCopy(chunk));
         }
         StagedCopy copy = copiesByWriter.get(writerId);
@@ -70,26 +79,23 @@ public final class ChunkStaging {
             return null;
         }
         copiesByWriter.remove(writerId);
-        writingBytes += computeReservedBytes(copy.length);
         return copy.bytes;
     }
 
     /** Ends the reservation of a copy with {@code byteCount} bytes once its write has finished. */
     synchronized void releaseCopy(int byteCount) {
-        writingBytes -= computeReservedBytes(byteCount);
+        memory.releaseBytes(computeReservedBytes(byteCount));
     }
 
-    private void checkCapacity(int byteCount) {
-        long reservedBytes = writingBytes;
-        for (StagedCopy copy : copiesByWriter.values()) {
-            reservedBytes += computeReservedBytes(copy.bytes.length);
-        }
+    private void reserveCopy(int byteCount) {
+        long reservedBytes = memory.getUsedBytes();
         if (reservedBytes + computeReservedBytes(byteCount) > PartitionWrite.MAX_BYTES) {
             throw new QueryException(
                     QueryException.Kind.OVERLOADED,
                     "the node holds " + reservedBytes + " bytes of other rows that arrive in chunks, and the limit is "
                             + PartitionWrite.MAX_BYTES);
         }
+        memory.addBytes(computeReservedBytes(byteCount));
     }
 
     private static int computeReservedBytes(int byteCount) {
