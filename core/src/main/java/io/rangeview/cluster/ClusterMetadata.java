@@ -7,7 +7,6 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
-import io.rangeview.transport.Transport;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -145,11 +144,6 @@ public record ClusterMetadata(
     /** Returns whether a range with one voter may acknowledge writes. */
     public boolean acceptsSingleCopy() {
         return members.size() <= 1 || countActiveMembers() <= 1;
-    }
-
-    /** Returns whether the cluster is so large that {@link Transport#sendDeferrable} delays messages. */
-    public boolean defersMessages() {
-        return members.size() - 1 > Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL;
     }
 
     /** Returns the fewest active members that can hold the current replicas and those that the layout requires. */

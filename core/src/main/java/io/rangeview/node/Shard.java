@@ -310,10 +310,6 @@ final class Shard {
         return replicas;
     }
 
-    FeedSource getFeedSource() {
-        return feedSource;
-    }
-
     ViewHost getViews() {
         return views;
     }

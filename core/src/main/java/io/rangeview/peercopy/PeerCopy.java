@@ -80,10 +80,6 @@ final class PeerCopy implements PeerTransfer.Listener {
         targetSegments.holdRange(id);
     }
 
-    ViewRangeId getId() {
-        return id;
-    }
-
     boolean hasEnded() {
         return stage == Stage.ENDED;
     }

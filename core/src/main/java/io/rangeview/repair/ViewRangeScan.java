@@ -58,16 +58,6 @@ public final class ViewRangeScan implements AutoCloseable {
     private long scannedBytes;
     private long iteratorEndBytes;
 
-    /** Reads the generations from the STATE family of {@code snapshot}, which stays the caller's. It blocks on the disk. */
-    public ViewRangeScan(StoreReader snapshot, RangeLayout layout, ViewRangeId id, boolean checksLargeCells) {
-        this(
-                snapshot,
-                layout,
-                id,
-                ViewGenerations.loadGenerations(snapshot, layout, id.viewId()),
-                selectSegments(layout, checksLargeCells));
-    }
-
     /** Creates a scan that checks the large cells of the rows from the base ranges in {@code checkedSegments}. */
     ViewRangeScan(
             StoreReader snapshot,
@@ -105,10 +95,6 @@ public final class ViewRangeScan implements AutoCloseable {
         hashedKeys.reportUnmatchedKeys();
         close();
         return false;
-    }
-
-    public ViewGenerations getGenerations() {
-        return generations;
     }
 
     public long getDigest(int baseRange) {
@@ -150,12 +136,6 @@ public final class ViewRangeScan implements AutoCloseable {
         }
         rows = null;
         cells = null;
-    }
-
-    private static BitSet selectSegments(RangeLayout layout, boolean isSelected) {
-        BitSet segments = new BitSet();
-        segments.set(0, layout.rangeCount(), isSelected);
-        return segments;
     }
 
     private void openIterators() {

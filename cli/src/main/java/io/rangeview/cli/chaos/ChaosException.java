@@ -7,8 +7,4 @@ public final class ChaosException extends RuntimeException {
     ChaosException(String message) {
         super(message);
     }
-
-    ChaosException(String message, Throwable cause) {
-        super(message, cause);
-    }
 }

@@ -135,11 +135,6 @@ public final class LocalCluster {
         return targetCount - lowerCount <= lowerCount / 2 ? lowerCount : 2 * lowerCount;
     }
 
-    /** Returns what {@code --cluster-directory} takes. */
-    public Path getCredentialsDirectory() {
-        return directory.resolve(CLUSTER_DIRECTORY);
-    }
-
     public ClusterIdentity readIdentity() {
         return getClusterDirectory().readIdentity();
     }

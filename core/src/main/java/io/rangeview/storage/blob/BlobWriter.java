@@ -82,10 +82,6 @@ final class BlobWriter implements AutoCloseable {
         return number;
     }
 
-    int getByteCount() {
-        return byteCount;
-    }
-
     /** Makes the file and its name durable. */
     void syncFile() {
         syncRecords();

@@ -126,10 +126,6 @@ public record RowAccess(
                         || other.elementMask == ANY_ELEMENT);
     }
 
-    boolean overwritesAnyCellOf(RowAccess other) {
-        return includesRowOf(other) && (overwrittenMask & other.writtenMask) != 0;
-    }
-
     boolean overwritesAllCellsOf(RowAccess other) {
         return other.writtenMask == 0
                 || (includesRowOf(other) && (other.writtenMask & ~EXISTENCE_BITS & ~overwrittenMask) == 0);

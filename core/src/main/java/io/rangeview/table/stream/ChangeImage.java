@@ -7,7 +7,6 @@ import io.rangeview.codec.Encodable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One change in the image log of a stream.
@@ -47,15 +46,6 @@ record ChangeImage(
     }
 
     record LargeValue(byte[] reference, byte[] value) {}
-
-    byte @Nullable [] findLargeValue(byte[] reference) {
-        for (LargeValue largeValue : largeValues) {
-            if (Arrays.equals(largeValue.reference(), reference)) {
-                return largeValue.value();
-            }
-        }
-        return null;
-    }
 
     @Override
     public void writeTo(ByteWriter writer) {

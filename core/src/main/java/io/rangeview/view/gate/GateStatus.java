@@ -48,10 +48,6 @@ public record GateStatus(
         return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof));
     }
 
-    public GateStatus withProof(ProbeStamp proof) {
-        return new GateStatus(condition, baseRange, proof);
-    }
-
     public long computeProofAgeNanos(Clock clock) {
         return oldestProof == null ? 0 : oldestProof.computeAgeNanos(clock);
     }

@@ -29,11 +29,7 @@ public sealed interface QueryResult {
             List<byte[]> chunks,
             byte @Nullable [] pagingState,
             List<String> warnings)
-            implements QueryResult {
-        public Rows withWarnings(List<String> newWarnings) {
-            return new Rows(columns, rowCount, chunks, pagingState, newWarnings);
-        }
-    }
+            implements QueryResult {}
 
     /** The result of {@code USE}. The caller stores {@code keyspace} in the connection's {@link ClientState}. */
     record SetKeyspace(String keyspace) implements QueryResult {}
