@@ -97,6 +97,7 @@ describes today's.
 
 - [Admission control](design/admission-control.md)
 - [Admission at the range](design/local-admission.md)
+- [Measurements of overload](design/overload-measurements.md)
 - [Backpressure and priorities for clients](design/client-backpressure.md)
 - [One statement exhausted the heap of all replicas](design/apply-memory.md)
 - [One tree of memory accounts](design/memory-accounts.md)

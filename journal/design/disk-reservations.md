@@ -33,6 +33,9 @@ Only the chosen design was built. The others were rejected by the reasoning give
 | | Drop the appends of restoring ranges only | The other ranges extend the same segments. So a bypassed node drops all, and stays silent, so that leaders pin nothing for it |
 | Error code | `Unavailable` | The Java driver replaces its text, which has the node and the cause |
 
+Two rules stayed outside at first: the headroom of a partial salvage, and the margin of the move planner. `DiskReservations` now computes both, with their
+former values. One formula for all three was not built: a salvage runs before the stores can state their size, and the planner must stop well before a copy would pause.
+
 ## RocksDB
 
 Read in `file/sst_file_manager_impl.cc` and its callers, in versions older than the one in use. `FreeDiskBytesTest` confirms the postponement with that one.

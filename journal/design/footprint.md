@@ -119,3 +119,5 @@ Two later attempts, on three nodes 30 to 70 s after a load, whose compilers were
 A third fewer wake-ups gained nothing measurable, and one lost heartbeat would then start an election. Of the rest, 20 are
 the Raft tick, in which election timeouts are counted, and most others serve the freshness proofs, which an idle view needs
 too. So no simple change reaches 1%. Timers aligned across nodes might share warm caches, but would make split votes likelier.
+
+In a later check, under overload with few rows of 6.4 KB in two views, resident memory peaked at 478 MiB with `512m`, 703 MiB with `768m` and 801 MiB with `1g`.

@@ -25,10 +25,10 @@ Only the last was built, so the others have no measurements.
 - Work that is alone in its account runs at any size. That excludes cycles of waits, and keeps the largest requests working. In exchange, the root is no hard bound.
 - `MemoryChecker` samples the sum every 10 ms of a simulation, and requires that all accounts but the log cache return to zero.
 
-Two accounts count without enforcing. The statement cache keeps its fixed size, because clients would prepare again just when the node is busy. Large entries get
+Three accounts count without enforcing. Rows that arrive in chunks are limited to the size of one write. The statement cache keeps its fixed size, because clients would prepare again just when the node is busy. Large entries get
 permits by their maximum of 100 MiB, and count at their actual size: counting the maximum would end all borrowing on a `512m` node for every entry above 4 MiB.
 
-Outside the tree are `ApplyBudget`, socket buffers, the stores, and the keys of the large cells of a peer copy's part (a sixteenth of a write buffer for each stream).
+Outside the tree are `ApplyBudget`, the intents of transactions, metadata, traces and the move history (4 MiB each for the last two), socket buffers, the stores, and the keys of the large cells of a peer copy's part (a sixteenth of a write buffer for each stream).
 
 ## Mistakes that the review found
 

@@ -4,7 +4,7 @@
 
 **Cause.** A page reads its keys a second time for its digest, and only the node with its snapshot can answer that. Only pages of base tables started again.
 
-**Fix.** A view page also starts again, up to twice, if it loses a snapshot during its scan or its digest (`LostSnapshotException`).
+**Fix.** A view page also starts again, up to twice, if it loses a snapshot during its scan or its digest (`PageAttempt`).
 
 **Test.** `MovingRowPagingTest.pageStartsAgainIfItLosesItsSnapshot`.
 
