@@ -153,7 +153,9 @@ public final class NodeSupervisor {
             case StopReason.UntrustedData(String detail) ->
                 LOGGER.error("Stopped; check the disk. The next start sets the data aside, because {}", detail);
             case StopReason.DamagedStore damage ->
-                LOGGER.error("Stopped; check the disk. The next start replaces a store, because {}", damage.mark().reason());
+                LOGGER.error(
+                        "Stopped; check the disk. The next start replaces a store, because {}",
+                        damage.mark().reason());
             case StopReason.FullDisk(String detail) ->
                 LOGGER.error(
                         "Stopped, because the disk of {} is full. No acknowledged write is lost; free some space and"

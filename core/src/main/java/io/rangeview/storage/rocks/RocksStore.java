@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
-import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
-import io.rangeview.storage.DurableFile;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
@@ -20,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -42,7 +39,6 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -53,33 +49,20 @@ import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileMetaData;
 
 /**
- * One RocksDB instance. Its directory also holds the file {@code FORMAT}, which is written once the
- * instance exists. With that file present, missing RocksDB files are corruption and not an empty store.
+ * One RocksDB instance. Its directory also holds its {@link StoreFormat}.
  *
  * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
  * worker that is still active gets a {@link StorageException} and never touches freed memory.
  */
 public final class RocksStore implements StoreReader, AutoCloseable {
-    private static final String FORMAT_FILE = "FORMAT";
-    private static final byte[] FORMAT_VERSION = {3};
-
-    /** Version 1 has large cells in RocksDB's own blob files. A {@code BlobStore} reads and migrates them. */
-    private static final byte[] FORMAT_VERSION_1 = {1};
-
-    /** Version 2 has keys in the records of its blob files, which a {@code BlobStore} also reads. */
-    private static final byte[] FORMAT_VERSION_2 = {2};
-
-    private static final double GROWING_BACKLOG_FRACTION = 0.4;
     private static final List<Family> ROW_KEY_FAMILIES = List.of(Family.ROWS, Family.LARGE_CELLS);
     private static final long MAX_BATCH_READ_BYTES = 1 << 20;
-
-    /** Level 0 stops writes before its compaction is this many times as large as usual. */
-    private static final int MAX_BACKLOG_FACTOR = 4;
 
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB database;
     private final PackCollector packCollector;
+    private final WriteStallControl stallControl;
     private volatile boolean hasDeletedImages;
 
     /** Only the thread of {@link #compactDeletedRanges} uses this. */
@@ -101,7 +84,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private volatile Backlog compactionBacklog = Backlog.NONE;
     private volatile long diskBytes;
     private volatile long tableFileBytes;
-    private volatile boolean areStallsDisabled;
 
     /** Opens or creates the store, and takes over {@code options}. */
     public RocksStore(Path directory, RocksOptions options) {
@@ -114,6 +96,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             closeOptions();
             throw exception;
         }
+        this.stallControl = new WriteStallControl(database, families, options);
         try {
             startCompactions();
         } catch (RocksDBException exception) {
@@ -274,7 +257,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             }
             return true;
         });
-        new ChecksummedFile(checkpointDirectory.resolve(FORMAT_FILE)).write(FORMAT_VERSION);
+        StoreFormat.CURRENT.writeFormat(checkpointDirectory);
     }
 
     /** Reads all blocks of all table files, also those that no scan needs. */
@@ -292,7 +275,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     /** Returns whether a store was ever created in {@code directory}. */
     public static boolean isCreated(Path directory) {
-        return Files.exists(directory.resolve(FORMAT_FILE));
+        return Files.exists(directory.resolve(StoreFormat.FILE_NAME));
     }
 
     public Path getDirectory() {
@@ -336,7 +319,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     /** Updates {@link #getCompactionBacklog} and {@link #getDiskBytes}, and lets the {@link PackCollector} follow. */
     public void refreshStatistics() {
-        compactionBacklog = use(() -> updateStallTriggers(readCompactionBacklog()));
+        compactionBacklog = use(() -> stallControl.refreshBacklog(tableFileBytes));
         tableFileBytes = use(() -> database.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
         diskBytes = tableFileBytes + use(() -> database.getAggregatedLongProperty("rocksdb.total-blob-file-size"));
         use(() -> {
@@ -420,24 +403,20 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         try {
             Directories.createDurably(directory);
             TableFileWriter.deleteUnfinishedFiles(directory);
-            DurableFile formatFile = new ChecksummedFile(directory.resolve(FORMAT_FILE));
-            byte[] version = formatFile.read();
-            if (Arrays.equals(version, FORMAT_VERSION_1) || Arrays.equals(version, FORMAT_VERSION_2)) {
-                formatFile.write(FORMAT_VERSION);
-            } else if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
-                throw new StorageException("the store in " + directory + " has format version "
-                        + Arrays.toString(version) + ", and this program reads " + Arrays.toString(FORMAT_VERSION));
+            StoreFormat format = StoreFormat.readFormat(directory);
+            if (format != null && format != StoreFormat.CURRENT) {
+                StoreFormat.CURRENT.writeFormat(directory);
             }
             List<ColumnFamilyDescriptor> descriptors = options.createFamilyDescriptors();
             ROW_KEY_FAMILIES.forEach(
                     family -> descriptors.get(family.ordinal()).getOptions().setDisableAutoCompactions(true));
             RocksDB opened = RocksDB.open(
-                    options.createDatabaseOptions(directory, version == null, Arrays.equals(version, FORMAT_VERSION_1)),
+                    options.createDatabaseOptions(directory, format == null, format == StoreFormat.VERSION_1),
                     directory.toString(),
                     descriptors,
                     families);
-            if (version == null) {
-                finishCreation(opened, formatFile);
+            if (format == null) {
+                finishCreation(opened);
             }
             return opened;
         } catch (RocksDBException exception) {
@@ -474,12 +453,12 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         }
     }
 
-    private void finishCreation(RocksDB opened, DurableFile formatFile) {
+    private void finishCreation(RocksDB opened) {
         try {
             if (opened.getLatestSequenceNumber() > 0) {
                 throw new CorruptionException("the store in " + directory + " has data but no FORMAT file");
             }
-            formatFile.write(FORMAT_VERSION);
+            StoreFormat.CURRENT.writeFormat(directory);
         } catch (StorageException exception) {
             opened.close();
             throw exception;
@@ -489,40 +468,6 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     private void closeOptions() {
         readOptions.close();
         options.close();
-    }
-
-    /** A write stall would never end while compactions wait for space, and would block the deletes that free it. Returns the backlog that counts. */
-    private Backlog updateStallTriggers(Backlog backlog) throws RocksDBException {
-        long maxInputBytes = areStallsDisabled
-                ? tableFileBytes
-                : Math.min(tableFileBytes, MAX_BACKLOG_FACTOR * options.getMaxCompactionReserveBytes());
-        boolean mayLackSpace =
-                backlog != Backlog.NONE && options.getCompactionSpace().getAvailableBytes() < maxInputBytes;
-        if (mayLackSpace != areStallsDisabled) {
-            for (Family family : Family.values()) {
-                int fileCount = mayLackSpace ? Integer.MAX_VALUE / 2 : options.getLevel0SlowdownFileCount(family);
-                database.setOptions(
-                        getHandle(family),
-                        MutableColumnFamilyOptions.builder()
-                                .setLevel0SlowdownWritesTrigger(fileCount)
-                                .setLevel0StopWritesTrigger(fileCount + RocksOptions.LEVEL_0_STOP_MARGIN)
-                                .build());
-            }
-            areStallsDisabled = mayLackSpace;
-        }
-        return mayLackSpace ? Backlog.NONE : backlog;
-    }
-
-    private Backlog readCompactionBacklog() throws RocksDBException {
-        double stallFraction = 0;
-        for (Family family : Family.values()) {
-            ColumnFamilyHandle handle = getHandle(family);
-            double level0FileCount = Long.parseLong(database.getProperty(handle, "rocksdb.num-files-at-level0"));
-            double pendingBytes = database.getLongProperty(handle, "rocksdb.estimate-pending-compaction-bytes");
-            stallFraction = Math.max(stallFraction, level0FileCount / options.getLevel0SlowdownFileCount(family));
-            stallFraction = Math.max(stallFraction, pendingBytes / RocksOptions.SOFT_PENDING_COMPACTION_BYTES);
-        }
-        return Backlog.classify(stallFraction, GROWING_BACKLOG_FRACTION);
     }
 
     private static byte @Nullable [] findPackedValue(StoreReader reader, byte[] key) {
