@@ -9,9 +9,12 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +25,8 @@ import java.util.function.Consumer;
  */
 public final class TargetSegments {
     private static final int STALLED_FAILURES_PER_REPLICA = 2;
+    private static final int INSTALLED_FEEDS_PER_STEP = 32;
+    private static final long INSTALLATION_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final SubscriberEnvironment environment;
     private final ViewStorage storage;
@@ -147,18 +152,33 @@ public final class TargetSegments {
      */
     public void installCopiedSegments(ViewRangeId id, List<CopiedSegment> copiedSegments, Runnable callback) {
         segments.getSubscriptions().synchronizeCursors(() -> {
-            for (IncomingFeed feed : registry.listFeeds(id.viewId(), _ -> true)) {
-                if (feed.computeAwaitingRanges().get(id.range())) {
-                    CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
-                    CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
-                    storage.recordPeerCopy();
-                    segments.installCopiedSegment(feed, id, current.position());
-                }
+            Queue<IncomingFeed> feeds = new ArrayDeque<>(registry.listFeeds(id.viewId(), _ -> true));
+            installInSteps(id, feeds, copiedSegments, callback);
+        });
+    }
+
+    /** One task for thousands of feeds would stop the event loop until requests time out. */
+    private void installInSteps(
+            ViewRangeId id, Queue<IncomingFeed> feeds, List<CopiedSegment> copiedSegments, Runnable callback) {
+        for (int count = 0; count < INSTALLED_FEEDS_PER_STEP && !feeds.isEmpty(); count++) {
+            IncomingFeed feed = feeds.remove();
+            if (feed.computeAwaitingRanges().get(id.range())) {
+                CopiedSegment segment = copiedSegments.get(feed.getBaseRange());
+                CopiedSegment current = segment.epoch() == feed.getEpoch() ? segment : CopiedSegment.REJECTED;
+                storage.recordPeerCopy();
+                segments.installCopiedSegment(feed, id, current.position());
             }
+        }
+        if (feeds.isEmpty()) {
             unflushedCopies.add(id);
             checkpointer.flushSoon(() -> unflushedCopies.remove(id));
             callback.run();
-        });
+        } else {
+            environment
+                    .runtime()
+                    .loop()
+                    .schedule(INSTALLATION_PAUSE_NANOS, () -> installInSteps(id, feeds, copiedSegments, callback));
+        }
     }
 
     /**
