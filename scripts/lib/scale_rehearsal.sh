@@ -75,7 +75,7 @@ start_cluster() {
     cp -Rp "$directory/server1/cluster" "$directory/$machine"
   done
   trap stop_servers EXIT
-  run_on_servers "start --node-down-timeout 40s ${*:---memory 640m}" "${all_servers[@]}"
+  run_on_servers "start --node-down-timeout 60s ${*:---memory 640m}" "${all_servers[@]}"
 }
 
 # The last two hosts are in the second and third rack.
@@ -97,7 +97,11 @@ build_view_with_crashes() {
 
 repair_drift() {
   run_on_server 5 damage 1
-  run_on_client 0 repair
+  run_on_client 0 repair | tee "$directory/results/repair.txt"
+  if grep -q '"drifted_segments":0,' "$directory/results/repair.txt"; then
+    echo "the repair found no drifted segment; was the damaged node down for longer than node_down_timeout?" >&2
+    return 1
+  fi
   run_on_client 0 wait-healthy 600
 }
 

@@ -5,6 +5,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.placement.InitialPlacement;
@@ -43,7 +44,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Counts what the nodes of a large simulated cluster cost: idle, under writes, and in a view build, a restore, a repair and index lookups. {@code
+ * Counts what the nodes of a large simulated cluster with witnesses cost: idle, under writes, and in a view build, a restore, a repair and index lookups. {@code
  * scripts/simulate census NODES RANGES VIEWS [EVENT...]} runs it. Task times are real, and like memory they include the simulator's own
  * network and stores.
  */
@@ -77,7 +78,8 @@ public final class ScaleProfiler {
     }
 
     private ScaleProfiler(int nodeCount, int rangeCount, PrintStream output) {
-        var identity = new ClusterIdentity(new UUID(1, 1), "census", rangeCount, 1, nodeCount);
+        var identity =
+                new ClusterIdentity(new UUID(1, 1), "census", rangeCount, 1, nodeCount, ReplicaLayout.TWO_WITNESSES);
         var shape = new ClusterShape(identity, NodeOptions.DEFAULT, Duration.ofMinutes(5), Duration.ZERO, 1);
         this.cluster = SimulatedCluster.createWithoutHistory(simulator, shape, LOG_OPTIONS);
         this.machines = cluster.getMachines();
