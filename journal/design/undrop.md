@@ -8,6 +8,7 @@ Both were final, and a restore lost the writes since the backup. Both only remov
 | How the schema lists them | As `Removal`s, which lookups of tables do not find. Older entries have none, so they keep their outcome | Hidden tables, which every test for a dropped table would have to exclude |
 | Transactions in flight | Committed parts still apply to the retained table | Refusing them, after which an undrop would show half a batch |
 | A successor with the name | Replace it if it is empty. It is renamed first and checked again, so a racing write is kept | Merging, which copies all rows |
+| A renamed field of a user type | `ALTER TYPE` renames it in the retained tables too | Matching fields by position at the undrop, which would accept another type of the same name |
 | Views | Built again | Retaining them, which needs feeds for expiry |
 | A full disk | Release from the level `NEARLY_FULL` on | Releasing at the first refusal, because the space takes seconds to return |
 

@@ -58,7 +58,7 @@ class BackupIT {
         cluster = ProcessCluster.startCluster("backup", 3, 4, ProcessCluster.REQUIRE_CREDENTIALS);
         adminCredentials = new ClusterDirectory(cluster.getClusterDirectory()).readClientCredentials();
         session = openSession(adminCredentials);
-        Stream.of(SCHEMA.split(";")).forEach(session::execute);
+        executeScript(SCHEMA);
         for (int id = 0; id < ROW_COUNT; id++) {
             session.execute("""
                     INSERT INTO freight.stops (id, stop, driver, address, tags, manifest)
@@ -161,6 +161,55 @@ class BackupIT {
     }
 
     @Test
+    void undoesTruncateAfterFieldsWereAddedAndRenamed() throws Exception {
+        executeScript("""
+                CREATE KEYSPACE typed WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+                CREATE TYPE typed.point (x int);
+                CREATE TYPE typed.route (points frozen<list<point>>);
+                CREATE TABLE typed.tours (id int PRIMARY KEY, route route);
+                INSERT INTO typed.tours (id, route) VALUES (1, {points: [{x: 5}]});
+                TRUNCATE typed.tours;
+                ALTER TYPE typed.point ADD y int;
+                ALTER TYPE typed.point RENAME x TO east""");
+
+        runCommand("undrop", "--table=typed.tours").assertSuccess();
+
+        assertThat(session.execute("SELECT toJson(route) FROM typed.tours")
+                        .one()
+                        .getString(0))
+                .isEqualTo("{\"points\": [{\"east\": 5, \"y\": null}]}");
+        executeScript("""
+                DROP TABLE typed.tours;
+                DROP TYPE typed.route;
+                CREATE TYPE typed.route (points text);
+                CREATE TABLE typed.tours (id int PRIMARY KEY, route route)""");
+        runCommand("undrop", "--table=typed.tours").assertFailure(1, "already exists with other fields");
+        session.execute("DROP KEYSPACE typed");
+    }
+
+    @Test
+    void undoesDropOfTableThatWasCreatedAgainWithOtherColumnIds() throws Exception {
+        executeScript("""
+                CREATE KEYSPACE again WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+                CREATE TABLE again.loads (id int PRIMARY KEY, a text, c text, d int);
+                ALTER TABLE again.loads DROP a;
+                ALTER TABLE again.loads ADD b int;
+                INSERT INTO again.loads (id, b, c, d) VALUES (1, 10, 'cold', 5);
+                INSERT INTO again.loads (id, b, c, d) VALUES (2, 0, 'dry', 6);
+                DROP TABLE again.loads;
+                CREATE TABLE again.loads (id int PRIMARY KEY, b int, c text, d int);
+                CREATE INDEX ON again.loads (b);
+                CREATE MATERIALIZED VIEW again.by_b AS SELECT * FROM again.loads WHERE b > 0 AND id IS NOT NULL PRIMARY KEY (b, id)""");
+
+        runCommand("undrop", "--table=again.loads").assertSuccess();
+
+        assertThat(formatRows(session, "SELECT * FROM again.by_b")).containsExactly("[b:10, id:1, c:'cold', d:5]");
+        assertThat(formatRows(session, "SELECT * FROM again.loads WHERE b = 0"))
+                .containsExactly("[id:2, b:0, c:'dry', d:6]");
+        session.execute("DROP KEYSPACE again");
+    }
+
+    @Test
     void restoresStateBeforeUpdateFromContinuousBackup() throws Exception {
         Instant beforeArchive = Instant.now().minusSeconds(100);
         runCommand("backup", "--to", directory, "--continuous", "--keep=7d").assertSuccess();
@@ -250,6 +299,10 @@ class BackupIT {
 
     private static List<String> readRows(CqlSession reader, String table) {
         return formatRows(reader, "SELECT id, stop, driver, address, tags, manifest FROM freight." + table);
+    }
+
+    private static void executeScript(String script) {
+        Stream.of(script.split(";")).forEach(session::execute);
     }
 
     private static List<String> formatRows(CqlSession reader, String cql) {

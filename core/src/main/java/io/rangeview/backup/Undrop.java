@@ -8,17 +8,19 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.coordinator.Database;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,9 @@ public record Undrop(Database database, CommandOrigin origin) {
             Table table = requireNonNull(removal.findBaseTable(name));
             Table successor = metadata.schema().findTable(table.keyspace(), table.name());
             if (successor != null && name.equals(targetName)) {
+                if (!hasSameColumns(metadata.schema(), table, successor)) {
+                    throw createSuccessorConflict(table, "has other columns now");
+                }
                 return replaceSuccessor(removal, table, successor);
             }
             return database.changeSchema(
@@ -70,13 +75,26 @@ public record Undrop(Database database, CommandOrigin origin) {
         });
     }
 
+    /** Ids differ if columns were added or dropped. {@link RestorePlan} checks that the current user types fit the retained values. */
+    private static boolean hasSameColumns(Schema schema, Table retainedTable, Table successor) {
+        Table table = retainedTable;
+        for (UserType type :
+                requireNonNull(schema.findKeyspace(table.keyspace())).userTypes()) {
+            table = table.withUserType(type);
+        }
+        return !successor.isView() && listColumnDefinitions(table).equals(listColumnDefinitions(successor));
+    }
+
+    private static List<Column> listColumnDefinitions(Table table) {
+        return table.getColumns().stream()
+                .map(column -> new Column(0, column.name(), column.type(), column.kind(), column.isDescending()))
+                .toList();
+    }
+
     /** A write can follow the first check. So the successor is only renamed, and dropped if it is still empty once no write reaches it. */
     private CompletableFuture<Result> replaceSuccessor(Removal removal, Table table, Table successor) {
         List<String> names = List.of(table.getQualifiedName());
         Table displaced = successor.withName(successor.keyspace(), "displaced_" + successor.id());
-        if (successor.isView() || !successor.getColumns().equals(table.getColumns())) {
-            throw createSuccessorConflict(table, "has other columns now");
-        }
         return hasRows(successor)
                 .thenCompose(hasRows -> {
                     if (hasRows) {
@@ -100,18 +118,26 @@ public record Undrop(Database database, CommandOrigin origin) {
         }
         List<Table> tables = new ArrayList<>();
         tables.add(table.withOptions(successor.options()).withDefaultTtlSeconds(successor.defaultTtlSeconds()));
-        schema.getViewsOf(successor.id())
-                .forEach(view ->
-                        tables.add(view.withView(requireNonNull(view.view()).withBaseTableId(table.id()))));
+        schema.getViewsOf(successor.id()).forEach(view -> tables.add(moveView(view, successor, table)));
         List<Table> otherTables = new ArrayList<>(listOtherTables(schema, successor));
         otherTables.add(displaced);
-        Keyspace keyspace = requireNonNull(schema.findKeyspace(table.keyspace()));
         return publishTables(
                 schema,
-                new Removal(removal.cause(), keyspace, tables, removal.timeMillis()),
+                new Removal(removal.cause(), removal.keyspace(), tables, removal.timeMillis()),
                 table.getQualifiedName(),
                 null,
                 otherTables);
+    }
+
+    /** Returns {@code view} with the ids of {@code newBase}, which has the column names of {@code oldBase}. */
+    private static Table moveView(Table view, Table oldBase, Table newBase) {
+        IntUnaryOperator idMapper = id -> requireNonNull(newBase.findColumn(
+                        requireNonNull(oldBase.findColumn(id)).name()))
+                .id();
+        return view.withColumns(view.getColumns().stream()
+                        .map(column -> column.withId(idMapper.applyAsInt(column.id())))
+                        .toList())
+                .withView(requireNonNull(view.view()).withColumnIds(idMapper).withBaseTableId(newBase.id()));
     }
 
     private static Schema publishTables(

@@ -52,6 +52,10 @@ public record Column(
         }
     }
 
+    public Column withId(int newId) {
+        return new Column(newId, name, type, kind, isDescending, keyEncoding);
+    }
+
     public Column withName(String newName) {
         return new Column(id, newName, type, kind, isDescending, keyEncoding);
     }

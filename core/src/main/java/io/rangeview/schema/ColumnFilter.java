@@ -68,6 +68,10 @@ public record ColumnFilter(
         return new ColumnFilter(columnId, newType, operator, operands, isMultiColumn, selectsPartitions);
     }
 
+    ColumnFilter withColumnId(int newColumnId) {
+        return new ColumnFilter(newColumnId, type, operator, operands, isMultiColumn, selectsPartitions);
+    }
+
     ColumnFilter toPartitionSelection() {
         return new ColumnFilter(columnId, type, operator, operands, isMultiColumn, type.hasEquivalentValues());
     }

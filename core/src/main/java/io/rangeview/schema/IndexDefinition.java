@@ -61,6 +61,10 @@ public record IndexDefinition(
         return new IndexDefinition(newName, columnId, target, className, options);
     }
 
+    IndexDefinition withColumnId(int newColumnId) {
+        return new IndexDefinition(name, newColumnId, target, className, options);
+    }
+
     /** Returns the view that stores this index of {@code baseTable}. */
     public Table createView(int viewId, Table baseTable, long maxStalenessMillis, int bucketCount) {
         return new Table(

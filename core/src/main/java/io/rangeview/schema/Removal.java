@@ -1,5 +1,6 @@
 package io.rangeview.schema;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,32 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
                 .filter(table -> table.getQualifiedName().equals(qualifiedName))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /**
+     * Returns this removal with the field names of {@code newType}, if it has an earlier version of {@code oldType}. An undrop could not tell a
+     * rename from another type of the same name. The text of a view's filter may name the fields, so such a view prevents the change.
+     */
+    public Removal withRenamedFields(UserType oldType, UserType newType) {
+        UserType type = keyspace.findUserType(oldType.name());
+        if (type == null
+                || !type.hasSameName(oldType)
+                || Collections.indexOfSubList(oldType.fieldNames(), type.fieldNames()) != 0
+                || tables.stream()
+                        .anyMatch(table ->
+                                !TypeRules.listFiltersOfType(table, type).isEmpty())) {
+            return this;
+        }
+        List<String> fieldNames =
+                newType.fieldNames().subList(0, type.fieldNames().size());
+        var renamedType = new UserType(type.keyspace(), type.name(), fieldNames, type.fieldTypes(), false);
+        return new Removal(
+                cause,
+                keyspace.withUserTypes(keyspace.userTypes().stream()
+                        .map(other -> other.withUserType(renamedType))
+                        .toList()),
+                tables.stream().map(table -> table.withUserType(renamedType)).toList(),
+                timeMillis);
     }
 
     /** Returns this removal without the base tables whose ids match {@code isExcluded}, and without their views. */

@@ -3,6 +3,7 @@ package io.rangeview.schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,21 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index,
+                formerName);
+    }
+
+    public ViewDefinition withColumnIds(IntUnaryOperator idMapper) {
+        return new ViewDefinition(
+                baseTableId,
+                filters.stream()
+                        .map(filter -> filter.withColumnId(idMapper.applyAsInt(filter.columnId())))
+                        .toList(),
+                whereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells,
+                index == null ? null : index.withColumnId(idMapper.applyAsInt(index.columnId())),
                 formerName);
     }
 

@@ -62,7 +62,10 @@ final class TypeChanges {
                 checkRenamedFields(table, newType);
             }
         }
-        return schema.withUserType(newType);
+        return schema.withUserType(newType)
+                .replaceRemovals(schema.removals().stream()
+                        .map(removal -> removal.withRenamedFields(type, newType))
+                        .toList());
     }
 
     static Schema dropType(Schema schema, SchemaStatement.DropType statement) {
