@@ -180,6 +180,29 @@ class ChangesIT {
                 .hasMessageContaining("malformed");
     }
 
+    @Test
+    void followWaitsForItsStartPositionWhileRangesHaveNoMajority() throws Exception {
+        session.execute("CREATE TABLE k.outage (id int PRIMARY KEY) WITH cdc = true");
+        session.execute("INSERT INTO k.outage (id) VALUES (1)");
+        String host = cluster.getNode(1).getCqlAddress().getHostString();
+        cluster.killNodes(cluster.getNode(2), cluster.getNode(3));
+        Process process = Launcher.buildCommand(
+                        "changes", "--host", host, "--table=k.outage", "--from-start", "--follow")
+                .start();
+        try (BufferedReader output = process.inputReader();
+                BufferedReader errorOutput = process.errorReader()) {
+            String message = errorOutput.readLine();
+            cluster.startNode(cluster.getNode(2));
+            cluster.startNode(cluster.getNode(3));
+            cluster.waitUntilHealthy();
+
+            assertThat(message).contains("Waiting until every range answers");
+            assertThat(output.readLine()).contains("insert");
+        } finally {
+            process.destroy();
+        }
+    }
+
     private static boolean hasExpired(String table, Row start) {
         try {
             session.execute("SELECT * FROM changes(k." + table + ") WHERE cursor = ?", start.getString("cursor"));

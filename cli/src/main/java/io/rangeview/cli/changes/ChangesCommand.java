@@ -2,9 +2,12 @@ package io.rangeview.cli.changes;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.CqlConnectionArguments;
 import io.rangeview.cli.command.QualifiedName;
+import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
@@ -30,6 +33,7 @@ import picocli.CommandLine.Option;
 public final class ChangesCommand extends BaseCommand {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
     /** A signal waits for the current write, which a slow reader of the output delays. */
@@ -90,7 +94,7 @@ public final class ChangesCommand extends BaseCommand {
                     tableName.name(),
                     columnNames.stream().map(String::strip).toList());
             if (position == null) {
-                position = readStartPosition(stream, cursorFile);
+                position = readStartPosition(stream, cursorFile, timeoutSeconds);
             }
             Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting, "changes-shutdown"));
             printChanges(stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds)), cursorFile);
@@ -100,8 +104,9 @@ public final class ChangesCommand extends BaseCommand {
         return ExitCode.OK;
     }
 
-    private StreamPosition readStartPosition(ChangeStream stream, @Nullable CursorFile cursorFile) throws IOException {
-        StreamPosition position = readsFromStart ? stream.readEarliestPosition() : stream.readLatestPosition();
+    private StreamPosition readStartPosition(ChangeStream stream, @Nullable CursorFile cursorFile, int timeoutSeconds)
+            throws IOException, InterruptedException {
+        StreamPosition position = awaitStartPosition(stream, timeoutSeconds);
         if (cursorFile != null) {
             cursorFile.savePosition(position);
         }
@@ -109,6 +114,27 @@ public final class ChangesCommand extends BaseCommand {
             getErrorOutput().println("Starting after the latest change; --from-start also prints the retained ones.");
         }
         return position;
+    }
+
+    /** The position needs a majority of every range. */
+    private StreamPosition awaitStartPosition(ChangeStream stream, int timeoutSeconds) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                return readsFromStart ? stream.readEarliestPosition() : stream.readLatestPosition();
+            } catch (QueryValidationException failure) {
+                throw failure;
+            } catch (DriverException failure) {
+                if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
+                    throw new CommandException("not every range has answered within --retry-timeout " + timeoutSeconds
+                            + "; see rangeview status: " + FailureMessages.describeFailure(failure));
+                }
+                if (isFirstAttempt) {
+                    getErrorOutput().println("Waiting until every range answers; see rangeview status.");
+                }
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
     }
 
     /** A position is saved only after its changes are printed, so a crash or a closed pipe repeats changes and loses none. */
