@@ -31,6 +31,11 @@ public final class BackupCommand extends BackupJobCommand {
     @Nullable
     String targetLocation;
 
+    /**
+     * Makes each later time restorable, so that a mistake or a lost cluster costs seconds of writes. It is off by default, because it leaves a job
+     * running, which copies every write to the location and raises the write p99. Turn it on wherever the writes since the last backup must not be
+     * lost. See journal/design/point-in-time-restore.md.
+     */
     @Option(names = "--continuous", description = "Then let the cluster archive all changes there, for restore --at.")
     boolean isContinuous;
 

@@ -29,7 +29,13 @@ public final class TableOptions {
 
     private static final int MAX_TTL_SECONDS = 630_720_000;
     private static final int MAX_BUCKET_COUNT = 64;
+
+    /**
+     * Gives the table a change stream, which consumers read exactly once. It is off by default, because each write then also stores its old and new
+     * row on every replica, for a day. Turn it on for a table whose changes another system needs. See journal/design/change-stream.md.
+     */
     private static final String CDC = "cdc";
+
     private static final String COPY = "copy";
     private static final String REFERENCE = "reference";
     private static final Duration LOWEST_MAX_STALENESS = Duration.ofSeconds(1);
