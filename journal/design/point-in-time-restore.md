@@ -25,7 +25,15 @@ for its unarchived parts, which depends on no clock.
 **Wrong guess.** The first version kept a partition's order only among entries *applied* within those 250 ms. Seed 100 of `--scenario network --workload archive` had a partition delete
 that waited for locks for longer, and then a part that wrote a row which the delete had found absent. The restore had the part without the delete. Queued writes now record their arrival.
 
-**A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. Taking the rows without the schema could lose the values of the dropped column, so such a time is refused.
+**A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. The first fix refused such a time, and missed two cases:
+
+- A part that follows a column's drop loses that column even if no sweep has touched its row, which gave a wrong answer. Its own value for the column is nowhere in the archive, so that table stays refused.
+  Holding the schema entry back until the part is applied would keep the value, but would stall all later schema changes of a healthy range.
+- A step of a sweep joins a thousand unrelated rows in one entry. Selecting it for the part's row would also select the later writes of all the others. That was found by reading.
+  A test did not reproduce it, because a write cleans its own row; it needs writes between the restored time and the range's schema entry.
+
+Steps of sweeps, expiry and purges are now marked, and never selected. The part's image already has their effect on its row, so the cut needs only their digest deltas.
+A late schema entry is treated alike, so a late `TRUNCATE`, or a drop on another table, no longer causes a refusal.
 
 ## Roles
 

@@ -47,6 +47,10 @@ public final class RestorePlan {
         }
     }
 
+    List<Table> listSourceTables() {
+        return sourceTables;
+    }
+
     /** Returns the schema that the restore would leave. */
     public Schema checkConflicts(Schema schema) {
         return publishTables(stageTables(schema, 0), 0);

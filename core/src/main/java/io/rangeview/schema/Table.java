@@ -122,6 +122,10 @@ public record Table(
                 : columns.getFirst().isCounter();
     }
 
+    public int countDroppedColumns() {
+        return nextColumnId - getColumns().size();
+    }
+
     public boolean hasStaticColumns() {
         return !staticColumns.isEmpty();
     }

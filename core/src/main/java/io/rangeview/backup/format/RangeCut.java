@@ -1,5 +1,6 @@
 package io.rangeview.backup.format;
 
+import java.util.Map;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxTransactionMicros of the transaction parts among those entries, or 0
  * @param schemaVersion the schema that those entries need, or 0 for that of the backup
  * @param schemaFileName the first segment that ends with that version or a later one; null for version 0
+ * @param cleanupDigestDeltas by table id: what the omitted cleanup steps have changed in the rows of the later entries
+ * @param droppedColumnCounts by table id, in the last schema that the range applied between the prefix and a later entry of that table
  */
 public record RangeCut(
         String directory,
@@ -19,7 +22,9 @@ public record RangeCut(
         SortedSet<Long> laterIndexes,
         long maxTransactionMicros,
         long schemaVersion,
-        @Nullable String schemaFileName) {
+        @Nullable String schemaFileName,
+        Map<Integer, Long> cleanupDigestDeltas,
+        Map<Integer, Integer> droppedColumnCounts) {
     public boolean containsEntry(long index) {
         return index <= prefixIndex || laterIndexes.contains(index);
     }

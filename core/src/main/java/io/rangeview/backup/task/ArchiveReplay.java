@@ -54,6 +54,8 @@ final class ArchiveReplay {
         this.cut = cut;
         this.sorter = new RowSorter(environment, steps, image);
         this.tableDigests = new HashMap<>(image.tableDigests());
+        tableDigests.replaceAll(
+                (tableId, digest) -> digest + cut.cleanupDigestDeltas().getOrDefault(tableId, 0L));
     }
 
     /** Passes a reader of the resulting rows to {@code consumer}. It needs {@code imageHeapBytes} for the backup's own layers. */

@@ -1,26 +1,27 @@
 package io.rangeview.backup.task;
 
 import io.rangeview.backup.format.ArchiveSegment;
-import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.row.Hashes;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
 /**
  * Computes a {@link RangeCut}. A row's image includes all earlier changes of the row, so an entry is selected if a later selected entry has
- * one of its rows. It therefore takes the images in reverse order.
+ * one of its rows. It therefore takes the images in reverse order. A cleanup step is never selected, because its other rows would select
+ * unrelated writes; only the digest deltas of its selected rows count.
  */
 final class CutSelector {
     /**
@@ -34,6 +35,8 @@ final class CutSelector {
     private final SortedSet<Long> laterIndexes = new TreeSet<>();
     private final LongHashSet selectedKeyHashes = new LongHashSet();
     private final Set<Integer> selectedTableIds = new HashSet<>();
+    private final Map<Integer, Long> cleanupDigestDeltas = new TreeMap<>();
+    private final Map<Integer, Integer> droppedColumnCounts = new TreeMap<>();
 
     /** The images of the entry that is being read, last first. */
     private final List<ArchiveSegment.Element> entryElements = new ArrayList<>();
@@ -70,64 +73,82 @@ final class CutSelector {
     }
 
     void finishEntry() {
-        if (!entryElements.isEmpty() && isEntryRequired()) {
-            laterIndexes.add(entryElements.getFirst().index());
-            for (ArchiveSegment.Element element : entryElements) {
-                refuseLateSchema(element);
-                raiseBounds(element.change());
-                if (element.change() instanceof ArchivedChange.RowVersion row) {
-                    byte[] key = row.mutation().key();
-                    selectedKeyHashes.add(Hashes.hashBytes(key));
-                    selectedKeyHashes.add(hashPartition(key));
-                    selectedTableIds.add(RowKeys.getTableId(key));
-                }
+        if (entryElements.isEmpty()) {
+            return;
+        }
+        ArchiveSegment.Element first = entryElements.getLast();
+        switch (first.change()) {
+            case ArchivedChange.SchemaVersion change -> {
+                addCleanupDeltas();
+                addSchema(change, mayPrecedePrepare(first.timeMicros()));
             }
+            case ArchivedChange.Cleanup _ -> addCleanupDeltas();
+            case ArchivedChange.TransactionPart part
+            when part.transactionMicros() <= task.transactionMicros() -> selectEntry();
+            case ArchivedChange.TransactionPart _ -> selectIfRequired(false);
+            case ArchivedChange.QueuedWrite write -> selectIfRequired(mayPrecedePrepare(write.arrivalMicros()));
+            default -> selectIfRequired(mayPrecedePrepare(first.timeMicros()));
         }
         entryElements.clear();
     }
 
-    /**
-     * The entry that drops a column also rewrites rows, which a stalled part can follow. With its schema, the cut would include each
-     * {@code TRUNCATE} and drop up to that entry. Without it, those rows would lack the column's values.
-     */
-    private void refuseLateSchema(ArchiveSegment.Element element) {
-        if (element.change() instanceof ArchivedChange.SchemaVersion
-                && element.timeMicros()
-                        > Math.max(task.timeMicros(), task.transactionMicros()) + MAX_PREPARE_DELAY_MICROS) {
-            throw BackupException.createInvalid("a logged batch that ran at "
-                    + Instant.EPOCH.plus(task.timeMicros(), ChronoUnit.MICROS)
-                    + " was applied only after a later schema change; choose another time");
+    private boolean mayPrecedePrepare(long timeMicros) {
+        return timeMicros <= task.transactionMicros() + MAX_PREPARE_DELAY_MICROS;
+    }
+
+    private void selectIfRequired(boolean comparesPartitions) {
+        if (!laterIndexes.isEmpty()
+                && listEntryRows().stream()
+                        .map(row -> row.mutation().key())
+                        .anyMatch(key -> selectedKeyHashes.contains(
+                                comparesPartitions ? hashPartition(key) : Hashes.hashBytes(key)))) {
+            selectEntry();
         }
     }
 
-    private boolean isEntryRequired() {
-        ArchiveSegment.Element first = entryElements.getLast();
-        long maxPrepareMicros = task.transactionMicros() + MAX_PREPARE_DELAY_MICROS;
-        return switch (first.change()) {
-            case ArchivedChange.TransactionPart part ->
-                part.transactionMicros() <= task.transactionMicros() || precedesSelectedEntry(false);
-            case ArchivedChange.QueuedWrite write -> precedesSelectedEntry(write.arrivalMicros() <= maxPrepareMicros);
-            default -> precedesSelectedEntry(first.timeMicros() <= maxPrepareMicros);
-        };
+    private void selectEntry() {
+        laterIndexes.add(entryElements.getLast().index());
+        entryElements.forEach(element -> raiseBounds(element.change()));
+        for (ArchivedChange.RowVersion row : listEntryRows()) {
+            byte[] key = row.mutation().key();
+            selectedKeyHashes.add(Hashes.hashBytes(key));
+            selectedKeyHashes.add(hashPartition(key));
+            selectedTableIds.add(RowKeys.getTableId(key));
+        }
     }
 
-    private boolean precedesSelectedEntry(boolean mayPrecedePrepare) {
-        return !laterIndexes.isEmpty()
-                && entryElements.stream().anyMatch(element -> switch (element.change()) {
-                    case ArchivedChange.RowVersion row ->
-                        selectedKeyHashes.contains(
-                                mayPrecedePrepare
-                                        ? hashPartition(row.mutation().key())
-                                        : Hashes.hashBytes(row.mutation().key()));
-                    case ArchivedChange.SchemaVersion change ->
-                        mayPrecedePrepare && altersSelectedTable(change.decodeSchema());
-                    default -> false;
-                });
+    private void addCleanupDeltas() {
+        for (ArchivedChange.RowVersion row : listEntryRows()) {
+            byte[] key = row.mutation().key();
+            if (selectedKeyHashes.contains(Hashes.hashBytes(key))) {
+                cleanupDigestDeltas.merge(RowKeys.getTableId(key), row.digestDelta(), Long::sum);
+            }
+        }
     }
 
-    /** A selected row may then have a column that only this schema knows. */
-    private boolean altersSelectedTable(Schema schema) {
-        return selectedTableIds.stream().anyMatch(tableId -> schema.getPlanVersion(tableId) == schema.version());
+    /** The selected rows lack the columns that {@code change} drops. If it {@code mayPrecedePrepare}, they may have one that it adds. */
+    private void addSchema(ArchivedChange.SchemaVersion change, boolean mayPrecedePrepare) {
+        if (selectedTableIds.isEmpty()) {
+            return;
+        }
+        Schema schema = change.decodeSchema();
+        for (int tableId : selectedTableIds) {
+            Table table = schema.findStoredTable(tableId);
+            if (table != null) {
+                droppedColumnCounts.merge(tableId, table.countDroppedColumns(), Math::max);
+            }
+            if (mayPrecedePrepare && schema.getPlanVersion(tableId) == schema.version()) {
+                raiseBounds(change);
+            }
+        }
+    }
+
+    private List<ArchivedChange.RowVersion> listEntryRows() {
+        return entryElements.stream()
+                .map(ArchiveSegment.Element::change)
+                .filter(ArchivedChange.RowVersion.class::isInstance)
+                .map(ArchivedChange.RowVersion.class::cast)
+                .toList();
     }
 
     private void raiseBounds(ArchivedChange change) {
@@ -151,7 +172,9 @@ final class CutSelector {
                 laterIndexes,
                 maxTransactionMicros,
                 schemaVersion,
-                schemaFileName);
+                schemaFileName,
+                cleanupDigestDeltas,
+                droppedColumnCounts);
     }
 
     private static long hashPartition(byte[] key) {

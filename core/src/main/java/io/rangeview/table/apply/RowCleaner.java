@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.edit.PartitionEditor;
@@ -128,7 +129,9 @@ final class RowCleaner {
         BaseTable table = state.getSchema().findBaseTable(RowKeys.getTableId(key));
         if (table != null) {
             PartitionEditor partition = new PartitionEditor(buffer, table, RowKeys.getPartitionPrefix(key), nowMicros);
-            rowCount++;
+            if (rowCount++ == 0) {
+                recorder.archiveChange(new ArchivedChange.Cleanup());
+            }
             byteCount += partition.refreshRecord(key);
             recorder.recordPartition(partition, false);
         }

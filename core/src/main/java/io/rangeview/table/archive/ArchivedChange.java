@@ -19,6 +19,7 @@ public sealed interface ArchivedChange extends Encodable {
     int DELETE_STEP_TAG = 3;
     int SCHEMA_TAG = 4;
     int QUEUED_WRITE_TAG = 5;
+    int CLEANUP_TAG = 6;
 
     /** Returns what the change adds to the sum of the digests of the range's tables. */
     default long digestDelta() {
@@ -61,6 +62,14 @@ public sealed interface ArchivedChange extends Encodable {
         }
     }
 
+    /** Precedes the rows of a step of expiry, of a sweep or of a tombstone purge. They are independent of each other. */
+    record Cleanup() implements ArchivedChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(CLEANUP_TAG);
+        }
+    }
+
     /** Follows the rows of each step of a delete that takes several entries. The last step has no {@code remainders}. */
     record DeleteStep(WriteId id, List<PendingDelete.Remainder> remainders, boolean hasOtherDeletes)
             implements ArchivedChange {
@@ -92,6 +101,7 @@ public sealed interface ArchivedChange extends Encodable {
             case ROW_TAG -> new RowVersion(reader.readLong(), RowMutation.readFrom(reader));
             case PART_TAG -> new TransactionPart(reader.readLong());
             case QUEUED_WRITE_TAG -> new QueuedWrite(reader.readLong());
+            case CLEANUP_TAG -> new Cleanup();
             case DELETE_STEP_TAG ->
                 new DeleteStep(
                         WriteId.readFrom(reader),

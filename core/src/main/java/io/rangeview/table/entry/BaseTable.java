@@ -29,7 +29,7 @@ public final class BaseTable {
         this.columnsById = new Column[table.nextColumnId()];
         List<Column> columns = table.getColumns();
         columns.forEach(column -> columnsById[column.id()] = column);
-        this.droppedColumnCount = columnsById.length - columns.size();
+        this.droppedColumnCount = table.countDroppedColumns();
     }
 
     public Table getTable() {

@@ -1,18 +1,21 @@
 package io.rangeview.backup.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +24,7 @@ class CutSelectorTest {
     private static final long TIME = 10_000_000;
     private static final long SOON = TIME + 1000;
     private static final long LATE = TIME + 5_000_000;
+    private static final long ROW_DIGEST_DELTA = 7;
 
     private final List<ArchiveSegment.Element> elements = new ArrayList<>();
 
@@ -61,13 +65,19 @@ class CutSelectorTest {
     }
 
     @Test
-    void refusesStalledPartWhoseRowALateSchemaChangeHasRewritten() {
-        addEntry(LATE, new ArchivedChange.SchemaVersion(0, 9, new byte[0]), createRow(1, 1));
-        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
-        assertThat(selectEntries().schemaVersion()).isZero();
-
+    void reportsColumnDropBeforeStalledPartWithoutTakingItsSchemaOrRows() {
+        Table table = Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.DEPOT), 0);
+        byte[] schema = new RangeSchema(new Schema(9, List.of(), List.of(table), 2)).getEncodedSchema();
+        addEntry(LATE, createRow(1, 2));
+        addEntry(LATE, new ArchivedChange.SchemaVersion(0, 9, schema), createRow(1, 1), createRow(1, 2));
         addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 1));
-        assertThatThrownBy(this::selectEntries).hasMessageContaining("after a later schema change");
+
+        RangeCut cut = selectEntries();
+
+        assertThat(cut.schemaVersion()).isZero();
+        assertThat(cut.laterIndexes()).containsExactly(3L);
+        assertThat(cut.cleanupDigestDeltas()).isEqualTo(Map.of(table.id(), ROW_DIGEST_DELTA));
+        assertThat(cut.droppedColumnCounts()).isEqualTo(Map.of(table.id(), 1));
     }
 
     private void addEntry(long timeMicros, ArchivedChange... changes) {
@@ -86,7 +96,7 @@ class CutSelectorTest {
     private static ArchivedChange createRow(int partition, int row) {
         byte[] prefix = RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(partition)));
         return new ArchivedChange.RowVersion(
-                0,
+                ROW_DIGEST_DELTA,
                 RowMutation.createDelete(
                         new ByteWriter().writeRaw(prefix).writeInt(row).toByteArray(), List.of()));
     }

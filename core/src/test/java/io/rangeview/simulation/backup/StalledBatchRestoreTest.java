@@ -1,0 +1,143 @@
+package io.rangeview.simulation.backup;
+
+import static io.rangeview.simulation.backup.ArchiveFixtures.getTimeMicros;
+import static io.rangeview.simulation.backup.ArchiveFixtures.markTime;
+import static io.rangeview.simulation.backup.ArchiveFixtures.restoreTable;
+import static io.rangeview.simulation.backup.ArchiveFixtures.runRestore;
+import static io.rangeview.simulation.backup.ArchiveFixtures.startArchive;
+import static io.rangeview.simulation.backup.ArchiveFixtures.waitUntilArchived;
+import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
+import static io.rangeview.simulation.backup.BackupFixtures.listRows;
+import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
+import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Tokens;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.SimulatedNetwork;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Restores a time at which a committed batch has been applied to its first partition, and has only locked its second. */
+class StalledBatchRestoreTest {
+    private static final int FIRST_ID = 0;
+    private static final int BATCH_STOP = 3900;
+    private static final int INITIAL_DRIVER = 1;
+    private static final int BATCH_DRIVER = 2;
+    private static final int LATER_DRIVER = 3;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    private final SimulatedNetwork network = cluster.getCluster().getNetwork();
+    private final int stalledId = IntStream.range(1, 100)
+            .filter(id -> !getLeader(id).equals(getLeader(FIRST_ID)))
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void refusesTimeWhoseBatchHasLostValueToLaterColumnDrop() {
+        startArchive(cluster);
+        stallBatch();
+        long timeMicros = markTime(cluster);
+        dropManifestColumn();
+        finishBatch();
+
+        assertThat(runRestore(cluster, timeMicros, "copy").failure())
+                .contains("freight.shipments only after a later ALTER TABLE");
+    }
+
+    @Test
+    void restoresBatchWhoseRowWasSweptLaterWithoutLaterWrite() {
+        for (int firstStop = 0; firstStop <= BATCH_STOP; firstStop += 500) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0),
+                    stalledId,
+                    IntStream.range(firstStop, firstStop + 500)
+                            .mapToObj(stop -> createUpsert(stop, INITIAL_DRIVER, 1))
+                            .toList()));
+        }
+        startArchive(cluster);
+        stallBatch();
+        // The write must precede the sweep's last step.
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(30).toNanos()));
+        dropManifestColumn();
+        long timeMicros = getTimeMicros(cluster);
+        cluster.runFor(Duration.ofMillis(5));
+        cluster.waitFor(cluster.startWrite(
+                getLeader(stalledId),
+                stalledId,
+                List.of(new RowOperation.Upsert(
+                        List.of(Values.encodeInt(BATCH_STOP - 1)),
+                        false,
+                        List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(LATER_DRIVER)))))));
+        finishBatch();
+
+        List<Integer> drivers =
+                ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER);
+
+        assertThat(drivers)
+                .hasSize(4001)
+                .filteredOn(driver -> driver != INITIAL_DRIVER)
+                .containsExactly(BATCH_DRIVER, BATCH_DRIVER);
+    }
+
+    private void stallBatch() {
+        cluster.waitUntilHealthy();
+        Machine coordinator = getLeader(FIRST_ID);
+        List<PartitionWrite> parts = IntStream.of(FIRST_ID, stalledId)
+                .mapToObj(id -> new PartitionWrite(
+                        Shipments.TABLE.id(),
+                        getMetadata(cluster).schema().version(),
+                        List.of(Values.encodeInt(id)),
+                        List.of(createUpsert(BATCH_STOP, BATCH_DRIVER, 1)),
+                        WriteTimestamp.NONE,
+                        true))
+                .toList();
+        // Only the second part's prepare and its vote pass. The coordinator's requests to itself are no messages.
+        var messageCount = new AtomicInteger();
+        network.setFilter((_, _, channel, _) -> channel == Channel.REQUEST && messageCount.incrementAndGet() > 2);
+        var _ = cluster.call(coordinator, node -> node.getDatabase().writeBatch(parts));
+        cluster.runFor(Duration.ofMillis(500));
+        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
+                .containsOnlyOnce(BATCH_DRIVER);
+    }
+
+    private void finishBatch() {
+        cluster.runFor(Duration.ofSeconds(10));
+        network.setFilter((_, _, _, _) -> false);
+        waitUntilArchived(cluster);
+    }
+
+    private void dropManifestColumn() {
+        Schema schema = getMetadata(cluster).schema();
+        Table table = Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.MANIFEST), 0);
+        submitCommand(cluster, new MetadataCommand.UpdateSchema(schema.version(), schema.withTables(List.of(table))));
+        cluster.runFor(Duration.ofMillis(10));
+    }
+
+    private int getRange(int id) {
+        return getMetadata(cluster).getLayout().getRange(Tokens.computeToken(Values.encodeInt(id)));
+    }
+
+    private Machine getLeader(int id) {
+        long nodeId = getMetadata(cluster).ranges().get(getRange(id)).preferredLeaderId();
+        return cluster.getMachines().stream()
+                .filter(machine -> machine.getDisk().getNodeId() == nodeId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
