@@ -22,6 +22,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.read.ReferencedCell;
 import io.rangeview.table.read.ReferencingResult;
@@ -188,12 +189,29 @@ public final class StoredRows {
                 for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
                     EntryChanges entry = record.getEntry(index);
                     if (!entry.rowChanges().isEmpty()) {
-                        changes.add("index " + index + " with hash " + Arrays.hashCode(entry.toBytes()));
+                        changes.add("index " + index + " with hash "
+                                + Arrays.hashCode(hideHarmlessSkip(entry).toBytes()));
                     }
                 }
             }
         }
         return List.copyOf(changes);
+    }
+
+    /** An injected skip of an intent that changes no row is no drift. It leaves only another {@code isMerged}. */
+    private static EntryChanges hideHarmlessSkip(EntryChanges entry) {
+        return new EntryChanges(
+                entry.chain(),
+                entry.outcome(),
+                entry.rowChanges(),
+                entry.recentWrite(),
+                entry.attemptMark(),
+                entry.blocksResends(),
+                entry.batchDecision(),
+                entry.omitsEdit(),
+                entry.isMerged()
+                        || entry.rowChanges().stream().allMatch(change -> IntentLog.isIntentKey(change.rowKey())),
+                entry.intentChanges());
     }
 
     public static List<Machine> findHolders(SimulatedCluster cluster, ClusterMetadata metadata, int range) {
