@@ -3,6 +3,7 @@ package io.rangeview.node;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.replication.DiskTrust;
+import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.DurableFile;
@@ -13,7 +14,6 @@ import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 
 /**
  * Everything that a {@link Node} takes from outside: real threads, sockets and disks, or simulated ones.
@@ -22,7 +22,6 @@ import java.util.function.BooleanSupplier;
  * @param disk has both stores
  * @param scratchLocation a location of {@code backupStorage} on that disk, which is empty at the start
  * @param restoreLimitCheck takes the schemas before and after a restore, and throws if the second exceeds a limit
- * @param isCompilerBusy whether the JIT compiler still has much to do; thread-safe
  */
 public record NodeEnvironment(
         MetadataOptions metadataOptions,
@@ -37,5 +36,5 @@ public record NodeEnvironment(
         BackupStorage backupStorage,
         String scratchLocation,
         BiConsumer<Schema, Schema> restoreLimitCheck,
-        BooleanSupplier isCompilerBusy,
+        JitCompiler compiler,
         NodeOptions options) {}

@@ -200,13 +200,7 @@ final class Shard {
                 connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
         this.lifecycle = new ShardLifecycle(
-                runtime,
-                replayMonitor,
-                connectivity,
-                loads,
-                replicas,
-                () -> isMoveTarget,
-                environment.isCompilerBusy());
+                runtime, replayMonitor, connectivity, loads, replicas, () -> isMoveTarget, environment.compiler());
         this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
 
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {
@@ -241,6 +235,7 @@ final class Shard {
         addMetadataListener(() -> isMoveTarget = metadata.ranges().stream()
                 .map(RangePlacement::move)
                 .anyMatch(move -> move != null && move.targetId() == runtime.nodeId()));
+        addMetadataListener(() -> lifecycle.handleMetadataChange(metadata));
         metadataService.addListener(getLoop(), newMetadata -> {
             metadata = newMetadata;
             metadataListeners.forEach(Runnable::run);
@@ -433,7 +428,7 @@ final class Shard {
         // A write waits to be applied, and then to be stored in its views. The gate shows later what both queues miss.
         long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
         long gateLagNanos = lagMeter.measureLagNanos(metadata.schema().getViews(), health.getQueueNanos());
-        LoadReport load = lifecycle.handleTick(Math.max(queueLagNanos, gateLagNanos));
+        LoadReport load = lifecycle.handleTick(Math.max(queueLagNanos, gateLagNanos), health.getQueueNanos());
         loads.publishReport(load, metadata.ranges());
         maintenanceBudget.recordWriteLag(Math.max(queueLagNanos, loads.getMaxViewLagNanos()));
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());

@@ -1,12 +1,16 @@
 package io.rangeview.node;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.coordinator.admission.ReplayMonitor;
+import io.rangeview.flow.CompilerPriorityPolicy;
 import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.flow.ServiceRamp;
+import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.ReplicaHost;
 import java.util.concurrent.CompletableFuture;
@@ -40,13 +44,15 @@ final class ShardLifecycle {
     private final Connectivity connectivity;
     private final LoadDirectory loads;
     private final WriteLoadMeter writeLoad;
-    private final BooleanSupplier isCompilerBusy;
+    private final JitCompiler compiler;
+    private final CompilerPriorityPolicy compilerPriority;
     private final ServiceRamp ramp = new ServiceRamp();
     private final CompletableFuture<Void> clientReadiness = new CompletableFuture<>();
     private boolean isWarm;
     private boolean isCodeCold = true;
     private boolean isStopping;
     private boolean wasIsolated;
+    private boolean hasJobOrMove;
     private long returnNanos;
     private long holdDownEndNanos;
     private volatile long lastTickNanos;
@@ -60,13 +66,14 @@ final class ShardLifecycle {
             LoadDirectory loads,
             ReplicaHost replicas,
             BooleanSupplier isReceivingRanges,
-            BooleanSupplier isCompilerBusy) {
+            JitCompiler compiler) {
         this.runtime = runtime;
         this.replayMonitor = replayMonitor;
         this.connectivity = connectivity;
         this.loads = loads;
         this.writeLoad = new WriteLoadMeter(runtime, replicas);
-        this.isCompilerBusy = isCompilerBusy;
+        this.compiler = compiler;
+        this.compilerPriority = new CompilerPriorityPolicy(runtime.getNowNanos(), compiler::setPriority);
         this.isReceivingRanges = isReceivingRanges;
         this.lastTickNanos = runtime.getNowNanos();
         this.holdDownEndNanos = lastTickNanos;
@@ -87,8 +94,15 @@ final class ShardLifecycle {
         isStopping = true;
     }
 
+    /** An archive job never ends, so it does not count. */
+    void handleMetadataChange(ClusterMetadata metadata) {
+        hasJobOrMove =
+                metadata.jobs().stream().anyMatch(job -> job.state() == JobState.RUNNING && !job.isUnfinishedArchive())
+                        || metadata.ranges().stream().anyMatch(range -> range.move() != null);
+    }
+
     /** Call it every {@link LoadDirectory#TICK_NANOS}. Returns the shard's report. */
-    LoadReport handleTick(long viewLagNanos) {
+    LoadReport handleTick(long viewLagNanos, long queueNanos) {
         long nowNanos = runtime.getNowNanos();
         long elapsedNanos = nowNanos - lastTickNanos;
         connectivity.updateState();
@@ -118,6 +132,9 @@ final class ShardLifecycle {
             advanceRamp(elapsedNanos, viewLagNanos);
         }
         NodePhase phase = getPhase(isReplaying);
+        if (runtime.shardIndex() == 0) {
+            compilerPriority.addSample(nowNanos, hasJobOrMove, isWarm && ramp.isFinished(), viewLagNanos + queueNanos);
+        }
         return new LoadReport(
                 viewLagNanos,
                 phase,
@@ -157,8 +174,7 @@ final class ShardLifecycle {
         if (writeLoad.isHigh()) {
             ramp.advance(
                     elapsedNanos,
-                    (isCodeCold && isCompilerBusy.getAsBoolean())
-                            || viewLagNanos >= ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+                    (isCodeCold && compiler.isBusy()) || viewLagNanos >= ServiceLimits.MAX_QUEUE_DELAY_NANOS);
             isCodeCold &= !ramp.isFinished();
         } else {
             ramp.finish();

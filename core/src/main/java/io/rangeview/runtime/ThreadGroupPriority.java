@@ -2,6 +2,7 @@ package io.rangeview.runtime;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,16 @@ public final class ThreadGroupPriority {
     public ThreadGroupPriority(List<String> threadNamePrefixes, ThreadPriority initialPriority) {
         this.threadNamePrefixes = threadNamePrefixes;
         this.priority = initialPriority;
+    }
+
+    /** Returns whether a lowered priority can be restored. Blocks while a new thread tries that. */
+    public static boolean canRaisePriority() {
+        return OperatingSystem.isLinux()
+                && CompletableFuture.supplyAsync(
+                                () -> KernelThreads.setNiceIncrement(KernelThreads.CURRENT_THREAD_ID, 1)
+                                        && KernelThreads.setNiceIncrement(KernelThreads.CURRENT_THREAD_ID, 0),
+                                Thread.ofPlatform().daemon()::start)
+                        .join();
     }
 
     /** Applies {@code newPriority} to the threads that exist now, unless the group already has it. */

@@ -31,8 +31,7 @@ final class ThreadGroupPriorityTest {
 
             group.setPriority(ThreadPriority.FOREGROUND);
             int niceValue = readNiceValue(threadId);
-            boolean isRaisingAllowed =
-                    KernelThreads.setNiceIncrement(threadId, ThreadPriority.FOREGROUND.getNiceIncrement());
+            boolean isRaisingAllowed = ThreadGroupPriority.canRaisePriority();
             assertThat(niceValue)
                     .isEqualTo(
                             computeNiceValue(isRaisingAllowed ? ThreadPriority.FOREGROUND : ThreadPriority.BACKGROUND));

@@ -72,7 +72,7 @@ final class NodeEnvironmentFactory {
                 new LocationStorage(System.getenv()),
                 directory.clearScratchDirectory().toString(),
                 RestoreLimits::checkLimits,
-                CompilerMonitor.createForProcess()::isBusy,
+                new HotSpotCompiler(),
                 createNodeOptions());
     }
 

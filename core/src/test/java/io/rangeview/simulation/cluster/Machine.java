@@ -12,6 +12,8 @@ import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.DiskTrust;
+import io.rangeview.runtime.JitCompiler;
+import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
@@ -105,7 +107,15 @@ public final class Machine {
                 cluster.getBackupStorage(),
                 "/scratch",
                 (_, _) -> {},
-                () -> isCompilerBusy,
+                new JitCompiler() {
+                    @Override
+                    public boolean isBusy() {
+                        return isCompilerBusy;
+                    }
+
+                    @Override
+                    public void setPriority(ThreadPriority priority) {} // The simulation has no compiler threads.
+                },
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;
