@@ -26,6 +26,7 @@ public sealed interface MetadataCommand
                 MetadataCommand.SetPreferredSite,
                 MetadataCommand.FinalizeUpgrade,
                 MetadataCommand.StartJob,
+                MetadataCommand.RecordFailedJob,
                 MetadataCommand.SetJobState,
                 MetadataCommand.ReportJobProgress,
                 MetadataCommand.ReportBaseDrift,
@@ -83,6 +84,9 @@ public sealed interface MetadataCommand
 
     /** Starts an operator's {@code REBUILD} or {@code REPAIR}. */
     record StartJob(JobSpecification specification) implements MetadataCommand {}
+
+    /** Adds an operator's job that failed before it could start to the history, so that monitoring shows it. */
+    record RecordFailedJob(JobSpecification specification, String failure) implements MetadataCommand {}
 
     /** Pauses ({@code PAUSED}), resumes ({@code RUNNING}) or cancels ({@code CANCELLED}) a job. */
     record SetJobState(long jobId, JobState state) implements MetadataCommand {}

@@ -21,9 +21,13 @@ public record LatencyHistogram(List<Long> bucketCounts, long totalNanos) {
         private long totalNanos;
 
         public void recordLatency(long latencyNanos) {
+            recordLatencies(latencyNanos, 1);
+        }
+
+        public void recordLatencies(long latencyNanos, int count) {
             long multiple = Math.max(0, latencyNanos - 1) / FIRST_BOUND_NANOS;
-            bucketCounts[Math.min(BUCKET_COUNT - 1, Long.SIZE - Long.numberOfLeadingZeros(multiple))]++;
-            totalNanos += latencyNanos;
+            bucketCounts[Math.min(BUCKET_COUNT - 1, Long.SIZE - Long.numberOfLeadingZeros(multiple))] += count;
+            totalNanos += count * latencyNanos;
         }
 
         public LatencyHistogram toHistogram() {

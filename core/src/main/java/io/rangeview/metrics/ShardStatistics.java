@@ -20,6 +20,7 @@ public final class ShardStatistics {
     private final Int2ObjectHashMap<TableLatencies.Recorder> latenciesByTableId = new Int2ObjectHashMap<>();
     private final Map<Integer, Long> refusedReadCountsByViewId = new TreeMap<>();
     private final LargestPartitions largestPartitions = new LargestPartitions();
+    private final ViewLags viewLags = new ViewLags();
 
     public ShardStatistics(ShardRuntime runtime) {
         for (Access access : Access.values()) {
@@ -33,6 +34,10 @@ public final class ShardStatistics {
 
     public PartitionSampler getSampler(Access access) {
         return requireNonNull(samplers.get(access));
+    }
+
+    public ViewLags getViewLags() {
+        return viewLags;
     }
 
     public LargestPartitions getLargestPartitions() {

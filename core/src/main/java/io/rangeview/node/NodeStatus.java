@@ -8,7 +8,9 @@ import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.RefusalCause;
+import io.rangeview.metrics.ViewLag;
 import io.rangeview.replication.QuorumStatus;
+import io.rangeview.storage.RangeMigration;
 import io.rangeview.storage.space.DiskLevel;
 import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.List;
@@ -61,7 +63,8 @@ public record NodeStatus(
             long memoryLimitBytes,
             long certificateExpiryMillis,
             DiskState disk,
-            int latestFeatureVersion) {
+            int latestFeatureVersion,
+            @Nullable RangeMigration migration) {
         public static final ProcessState UNKNOWN = new ProcessState("", 0, 0, 0);
 
         public ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
@@ -71,12 +74,30 @@ public record NodeStatus(
                     memoryLimitBytes,
                     certificateExpiryMillis,
                     DiskState.UNKNOWN,
-                    FeatureVersions.SUPPORTED.latest());
+                    FeatureVersions.SUPPORTED.latest(),
+                    null);
         }
 
         public ProcessState withDiskState(DiskState newDisk) {
             return new ProcessState(
-                    version, memoryBytes, memoryLimitBytes, certificateExpiryMillis, newDisk, latestFeatureVersion);
+                    version,
+                    memoryBytes,
+                    memoryLimitBytes,
+                    certificateExpiryMillis,
+                    newDisk,
+                    latestFeatureVersion,
+                    migration);
+        }
+
+        public ProcessState withMigration(@Nullable RangeMigration newMigration) {
+            return new ProcessState(
+                    version,
+                    memoryBytes,
+                    memoryLimitBytes,
+                    certificateExpiryMillis,
+                    disk,
+                    latestFeatureVersion,
+                    newMigration);
         }
     }
 
@@ -146,7 +167,8 @@ public record NodeStatus(
             int finishedTaskCount,
             @RowData List<String> omittedRows,
             List<SegmentCounts.Block> unreadableSegments,
-            long refusedReadCount) {}
+            long refusedReadCount,
+            ViewLag lag) {}
 
     public @Nullable View findView(int viewId) {
         return views.stream()

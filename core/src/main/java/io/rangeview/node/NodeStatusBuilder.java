@@ -11,6 +11,7 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.PartitionSize;
 import io.rangeview.metrics.ShardStatistics;
+import io.rangeview.metrics.ViewLag;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.Clock;
@@ -47,7 +48,11 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
 
     /** One shard's part of a view's status. */
     record ShardView(
-            ViewHost.TaskCounts tasks, List<String> omittedRows, SegmentCounts segments, long refusedReadCount) {}
+            ViewHost.TaskCounts tasks,
+            List<String> omittedRows,
+            SegmentCounts segments,
+            long refusedReadCount,
+            ViewLag lag) {}
 
     /** Call this on the shard's loop. */
     ShardStatus describeShard(Shard shard) {
@@ -68,7 +73,12 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                             shard.getViews().countTasks(view.id(), _ -> true),
                             shard.getOmittedRowFinder().listPrimaryKeys(view.id()),
                             shard.getViews().countUnreadableSegments(view.id(), getMaxAgeNanos(view)),
-                            statistics.getRefusedReadCount(view.id())));
+                            statistics.getRefusedReadCount(view.id()),
+                            statistics
+                                    .getViewLags()
+                                    .getLag(
+                                            view.id(),
+                                            getRuntime().clusterClock().getTimeMicros())));
         }
         return new ShardStatus(
                 replicas,
@@ -205,12 +215,14 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
         List<String> omittedRows = new ArrayList<>();
         SegmentCounts segments = new SegmentCounts(metadata.identity().rangeCount());
         long refusedReadCount = 0;
+        ViewLag lag = ViewLag.EMPTY;
         for (ShardStatus status : shardStatuses) {
             ShardView shardView = requireNonNull(status.viewsById().get(view.id()));
             tasks = tasks.add(shardView.tasks());
             omittedRows.addAll(shardView.omittedRows());
             segments.addAll(shardView.segments());
             refusedReadCount += shardView.refusedReadCount();
+            lag = lag.add(shardView.lag());
         }
         Clock clock = getRuntime().clock();
         List<Integer> readableRanges = new ArrayList<>();
@@ -235,7 +247,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 tasks.finishedTaskCount(),
                 omittedRows,
                 segments.listBlocks(),
-                refusedReadCount);
+                refusedReadCount,
+                lag);
     }
 
     private static long getMaxAgeNanos(Table view) {

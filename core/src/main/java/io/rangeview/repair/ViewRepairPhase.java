@@ -209,8 +209,8 @@ public final class ViewRepairPhase implements RepairPhase {
     private void rebuildSegments(Map<ViewRangeId, BitSet> segments, Runnable callback) {
         views.<Boolean>callAllShards(
                 (host, done) -> {
-                    segments.forEach(
-                            (id, baseRanges) -> host.rebuildSegments(id.viewId(), id.range(), baseRanges::get));
+                    segments.forEach((id, baseRanges) ->
+                            host.rebuildSegments(id.viewId(), id.range(), baseRanges::get, specification.isDryRun()));
                     host.flushStore(() -> done.accept(true));
                 },
                 _ -> callback.run());

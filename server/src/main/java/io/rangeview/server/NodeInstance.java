@@ -237,7 +237,11 @@ final class NodeInstance {
                 .thenCombine(
                         processState,
                         (status, process) -> status.withProcess(
-                                process.withDiskState(diskMeter.getDiskState()), diskMeter.getFreeBytes()))
+                                process.withDiskState(diskMeter.getDiskState())
+                                        .withMigration(storage.awaitStores()
+                                                .getBaseRouter()
+                                                .getMigration()),
+                                diskMeter.getFreeBytes()))
                 .thenApply(status -> status.withRefusalCounts(refusalCounts));
         StatusExchange statusExchange = new StatusExchange(
                 runtime.getShards().getFirst(),

@@ -30,7 +30,8 @@ final class ProcessInspector {
                 memoryLimitBytes,
                 security == null ? 0 : security.certificateExpiry().toEpochMilli(),
                 NodeStatus.DiskState.UNKNOWN,
-                featureVersions.latest());
+                featureVersions.latest(),
+                null);
         ClusterHints.listProcessHints(process, Instant.now()).forEach(hint -> LOGGER.warn("On this node, {}", hint));
         return process;
     }

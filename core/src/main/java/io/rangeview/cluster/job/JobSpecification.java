@@ -1,5 +1,6 @@
 package io.rangeview.cluster.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRange the last base range, inclusive
  * @param selectedRanges the base ranges in ascending order, or empty for the whole interval. Format 1 lacks it
  * @param backup null unless {@code kind} is {@code BACKUP} or {@code RESTORE}
+ * @param droppedViewName the qualified name that the view had when it was dropped or truncated; null before
  */
 public record JobSpecification(
         JobKind kind,
@@ -24,7 +26,8 @@ public record JobSpecification(
         int lastRange,
         boolean isDryRun,
         List<Integer> selectedRanges,
-        @Nullable BackupOptions backup) {
+        @Nullable BackupOptions backup,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String droppedViewName) {
     public static final int ALL_VIEWS = 0;
 
     public JobSpecification {
@@ -32,19 +35,23 @@ public record JobSpecification(
     }
 
     public JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
-        this(kind, viewId, firstRange, lastRange, isDryRun, List.of(), null);
+        this(kind, viewId, firstRange, lastRange, isDryRun, List.of(), null, null);
     }
 
     public static JobSpecification createBackupJob(
             JobKind kind, int rangeCount, BackupOptions options, boolean isDryRun) {
-        return new JobSpecification(kind, ALL_VIEWS, 0, rangeCount - 1, isDryRun, List.of(), options);
+        return new JobSpecification(kind, ALL_VIEWS, 0, rangeCount - 1, isDryRun, List.of(), options, null);
     }
 
     /** Returns a rebuild of the segments of all views that come from {@code baseRanges}, which is not empty. */
     public static JobSpecification createRebuild(BitSet baseRanges) {
         List<Integer> ranges = baseRanges.stream().boxed().toList();
         return new JobSpecification(
-                JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges, null);
+                JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges, null, null);
+    }
+
+    public JobSpecification withDroppedViewName(String name) {
+        return new JobSpecification(kind, viewId, firstRange, lastRange, isDryRun, selectedRanges, backup, name);
     }
 
     /** Returns whether the job checks and fixes all data of a cluster with {@code rangeCount} ranges. */

@@ -26,9 +26,14 @@ record JobScheduler(MetadataDraft draft) {
 
     /** Adds a job and returns its id. */
     long addJob(JobSpecification specification, boolean isAutomatic) {
-        long jobId = draft.nextJobId++;
+        long jobId = queueJob(specification, isAutomatic).id();
+        advanceJobs();
+        return jobId;
+    }
+
+    Job queueJob(JobSpecification specification, boolean isAutomatic) {
         Job job = new Job(
-                jobId,
+                draft.nextJobId++,
                 specification,
                 isAutomatic,
                 JobState.QUEUED,
@@ -39,8 +44,7 @@ record JobScheduler(MetadataDraft draft) {
                 JobTotals.ZERO,
                 null);
         draft.jobs = MetadataDraft.append(draft.jobs, job);
-        advanceJobs();
-        return jobId;
+        return job;
     }
 
     /**
@@ -115,10 +119,12 @@ record JobScheduler(MetadataDraft draft) {
                         && other.id() != job.id())
                 .toList();
         if (history.size() >= HISTORY_LENGTH) {
+            Predicate<JobSpecification> isBackup = specification -> specification.kind() == JobKind.BACKUP;
             List<Job> evictable = history.stream()
-                    .filter(other ->
-                            !isLatestDone(other, specification -> specification.isFullRepair(draft.ranges.size())))
-                    .filter(other -> !isLatestDone(other, specification -> specification.kind() == JobKind.BACKUP))
+                    .filter(other -> !isLatestEnded(
+                            other, JobState.DONE, specification -> specification.isFullRepair(draft.ranges.size())))
+                    .filter(other -> !isLatestEnded(other, JobState.DONE, isBackup))
+                    .filter(other -> draft.formatVersion < 3 || !isLatestEnded(other, JobState.FAILED, isBackup))
                     .toList();
             draft.jobs = MetadataDraft.remove(
                     draft.jobs, Collections.min(evictable, Comparator.comparingLong(Job::endedAtMillis)));
@@ -141,10 +147,10 @@ record JobScheduler(MetadataDraft draft) {
         }
     }
 
-    /** The latest full repair and the latest backup stay in the history, because monitoring reports their age. */
-    private boolean isLatestDone(Job job, Predicate<JobSpecification> filter) {
+    /** The latest full repair, backup and failed backup stay in the history, because monitoring reports them. */
+    private boolean isLatestEnded(Job job, JobState state, Predicate<JobSpecification> filter) {
         return draft.jobs.stream()
-                .filter(other -> other.state() == JobState.DONE && filter.test(other.specification()))
+                .filter(other -> other.state() == state && filter.test(other.specification()))
                 .max(Comparator.comparingLong(Job::endedAtMillis).thenComparingLong(Job::id))
                 .filter(latest -> latest.id() == job.id())
                 .isPresent();

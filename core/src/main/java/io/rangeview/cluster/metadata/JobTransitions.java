@@ -1,5 +1,7 @@
 package io.rangeview.cluster.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.Member;
@@ -41,12 +43,16 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         }
         draft.schema = newSchema;
         new RoleTransitions(draft).adaptGrantsToSchema(oldSchema);
+        if (draft.formatVersion >= 3) {
+            recordDroppedViewNames(oldSchema);
+        }
         for (Job job : draft.jobs) {
             int viewId = job.specification().viewId();
             if (!job.state().isTerminal()
                     && viewId != JobSpecification.ALL_VIEWS
                     && newSchema.findTable(viewId) == null) {
-                scheduler.endJob(job, JobState.CANCELLED, "view " + viewId + " was dropped or truncated");
+                String name = requireNonNullElse(job.specification().droppedViewName(), String.valueOf(viewId));
+                scheduler.endJob(job, JobState.CANCELLED, "view " + name + " was dropped or truncated");
             }
         }
         long jobId = 0;
@@ -58,6 +64,22 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         }
         scheduler.advanceJobs();
         return new CommandResult(true, "", jobId);
+    }
+
+    private void recordDroppedViewNames(Schema oldSchema) {
+        for (Job job : draft.jobs) {
+            Table view = oldSchema.findTable(job.specification().viewId());
+            if (view != null && view.isView() && draft.schema.findTable(view.id()) == null) {
+                scheduler.replaceJob(
+                        job.withSpecification(job.specification().withDroppedViewName(view.getQualifiedName())));
+            }
+        }
+    }
+
+    CommandResult recordFailedJob(JobSpecification specification, String failure) {
+        Job job = scheduler.queueJob(specification, false);
+        scheduler.endJob(job, JobState.FAILED, failure);
+        return new CommandResult(true, "", job.id());
     }
 
     CommandResult startOperatorJob(JobSpecification specification) {

@@ -27,6 +27,7 @@ import io.rangeview.cluster.MetadataCommand.FinalizeUpgrade;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.OverrideRange;
 import io.rangeview.cluster.MetadataCommand.PublishRestore;
+import io.rangeview.cluster.MetadataCommand.RecordFailedJob;
 import io.rangeview.cluster.MetadataCommand.RemoveNode;
 import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
 import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
@@ -178,6 +179,7 @@ record MetadataState(
             case UpdateSchema update -> jobs.updateSchema(update);
             case PublishRestore publish -> new RestoreTransitions(draft).publishRestore(publish);
             case StartJob start -> jobs.startOperatorJob(start.specification());
+            case RecordFailedJob job -> jobs.recordFailedJob(job.specification(), job.failure());
             case SetJobState change -> jobs.setJobState(change.jobId(), change.state());
             case ReportJobProgress report -> jobs.recordProgress(report);
             case ReportDriftedReplica drift -> jobs.recordBaseDrift(drift.range(), JobKind.REBUILD);

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
+import io.rangeview.storage.RangeMigration;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.blob.BlobStore;
@@ -36,6 +37,7 @@ final class RangeMaintenance implements AutoCloseable {
     private final CollectorThread thread;
     private final LongConsumer pacer;
     private volatile @Nullable RangeExtraction extraction;
+    private volatile @Nullable RangeMigration migration;
     private long nextSelectionNanos = System.nanoTime();
     private boolean hasLoggedLackOfSpace;
 
@@ -52,6 +54,11 @@ final class RangeMaintenance implements AutoCloseable {
     /** The shared store's collection waits meanwhile. It would copy the remaining ranges again after each few that have left. */
     boolean isExtracting() {
         return extraction != null;
+    }
+
+    @Nullable
+    RangeMigration getMigration() {
+        return migration;
     }
 
     @Override
@@ -136,6 +143,7 @@ final class RangeMaintenance implements AutoCloseable {
             current.close();
         }
         extraction = null;
+        migration = null;
         nextSelectionNanos = System.nanoTime() + FAILURE_INTERVAL_NANOS;
         if (cause instanceof CorruptionException corruption
                 && getSharedStore().getDirectory().equals(corruption.getStoreDirectory())) {
@@ -146,6 +154,7 @@ final class RangeMaintenance implements AutoCloseable {
 
     private void startNextExtraction() {
         nextSelectionNanos = System.nanoTime() + SELECTION_INTERVAL_NANOS;
+        migration = null;
         RangeBounds bounds = router.canAddStore() ? selectRange() : null;
         RangeExtraction started = bounds == null ? null : new RangeExtraction(router, bounds);
         extraction = started;
@@ -190,6 +199,10 @@ final class RangeMaintenance implements AutoCloseable {
                     freeBytes >> 20);
         }
         hasLoggedLackOfSpace = freeBytes < requiredBytes;
+        migration = new RangeMigration(
+                freeBytes < requiredBytes,
+                router.getRouting().listDedicatedStores().size(),
+                sharedRangeCount);
         return freeBytes >= requiredBytes;
     }
 

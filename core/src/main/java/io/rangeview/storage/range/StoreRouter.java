@@ -12,6 +12,7 @@ import io.rangeview.storage.IncomingFiles;
 import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeCheckpoint;
+import io.rangeview.storage.RangeMigration;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
@@ -77,7 +78,7 @@ public final class StoreRouter implements AutoCloseable {
     private volatile Routing routing;
     private volatile @Nullable RuntimeException failure;
     private @Nullable DedicatedStore extractionTarget;
-    private @Nullable RangeMaintenance maintenance;
+    private volatile @Nullable RangeMaintenance maintenance;
 
     /**
      * Takes over {@code sharedStore}, and opens the stores of its catalog.
@@ -231,6 +232,12 @@ public final class StoreRouter implements AutoCloseable {
             started.startThread();
         }
         sharedStore.startMaintenance(pacer, () -> !started.isExtracting());
+    }
+
+    /** Returns null unless a range is moving to a store of its own, or waits for the space to do so. It does not block. */
+    public @Nullable RangeMigration getMigration() {
+        RangeMaintenance current = maintenance;
+        return current == null ? null : current.getMigration();
     }
 
     /** Throws the failure of an earlier write, or the corruption that the maintenance has found. */

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param outcomes the writes to answer, retries of earlier writes included
  * @param deltas in index order; incomplete if {@code deltaBytes} exceeds {@link #MAX_DELTA_BYTES} or the limit of {@link #limitDeltas}
+ * @param firstDeltaTimeMicros the cluster time of the first entry that has a delta
  * @param cancellations a part without operations for each overdue batch that a write waits for
  * @param rowDependentIds the writes that these entries could refuse on a replica with other rows
  */
@@ -21,6 +22,7 @@ public record AppliedBatch(
         List<WriteOutcome> outcomes,
         List<ViewDelta> deltas,
         long deltaBytes,
+        long firstDeltaTimeMicros,
         List<PartitionWrite> cancellations,
         List<WriteId> rowDependentIds) {
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
@@ -39,6 +41,14 @@ public record AppliedBatch(
     public AppliedBatch limitDeltas(long maxBytes) {
         return deltaBytes <= Math.min(maxBytes, MAX_DELTA_BYTES)
                 ? this
-                : new AppliedBatch(record, position, outcomes, List.of(), deltaBytes, cancellations, rowDependentIds);
+                : new AppliedBatch(
+                        record,
+                        position,
+                        outcomes,
+                        List.of(),
+                        deltaBytes,
+                        firstDeltaTimeMicros,
+                        cancellations,
+                        rowDependentIds);
     }
 }

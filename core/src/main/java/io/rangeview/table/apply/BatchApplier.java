@@ -104,8 +104,12 @@ public final class BatchApplier {
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
         int rowCount = 0;
+        long firstDeltaTimeMicros = 0;
         for (Entry entry : entries) {
             changes.add(applyEntry(entry));
+            if (firstDeltaTimeMicros == 0 && recorder.getDeltaBytes() > 0) {
+                firstDeltaTimeMicros = state.getLeaderTimeMicros();
+            }
             rowCount += changes.getLast().rowChanges().size();
             long outputBytes = recorder.getDeltaBytes() + buffer.getWrites().getByteCount() + outcomeRowBytes;
             if (outputBytes >= MAX_OUTPUT_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
@@ -133,6 +137,7 @@ public final class BatchApplier {
                 outcomes,
                 recorder.getDeltas(),
                 recorder.getDeltaBytes(),
+                firstDeltaTimeMicros,
                 writeApplier.getCancellations(),
                 writeApplier.getRowDependentIds());
     }

@@ -8,12 +8,16 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import java.util.List;
 
-/** The view deltas of one applied batch, which ends at {@code end}. */
-record DeltaBatch(FeedPosition end, List<ViewDelta> deltas) implements Encodable {
+/**
+ * The view deltas of one applied batch, which ends at {@code end}.
+ *
+ * @param writeTimeMicros the cluster time of the first delta's log entry
+ */
+record DeltaBatch(FeedPosition end, long writeTimeMicros, List<ViewDelta> deltas) implements Encodable {
     @Override
     public void writeTo(ByteWriter writer) {
         end.writeTo(writer);
-        writer.writeVarLong(deltas.size());
+        writer.writeLong(writeTimeMicros).writeVarLong(deltas.size());
         for (ViewDelta delta : deltas) {
             writer.writeVarLong(delta.index()).writeVarLong(delta.viewId()).writeVarLong(delta.viewRange());
             delta.mutation().writeToFeed(writer);
@@ -21,7 +25,7 @@ record DeltaBatch(FeedPosition end, List<ViewDelta> deltas) implements Encodable
     }
 
     static DeltaBatch readFrom(ByteReader reader) {
-        return new DeltaBatch(FeedPosition.readFrom(reader), reader.readList(DeltaBatch::readDelta));
+        return new DeltaBatch(FeedPosition.readFrom(reader), reader.readLong(), reader.readList(DeltaBatch::readDelta));
     }
 
     private static ViewDelta readDelta(ByteReader reader) {

@@ -37,14 +37,14 @@ final class FeedIndex {
     }
 
     /** Adds {@code delta} to each live feed that lacks it, and to {@code dueFeeds} the feeds that had no unsent delta. */
-    void distributeDelta(int baseRange, ViewDelta delta, List<OutgoingFeed> dueFeeds) {
+    void distributeDelta(int baseRange, ViewDelta delta, long writeTimeMicros, List<OutgoingFeed> dueFeeds) {
         Interest[][] interestsByRange = interestsByViewId.get(delta.viewId());
         if (interestsByRange == null) {
             return;
         }
         for (Interest interest : interestsByRange[delta.viewRange()]) {
             for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, NO_FEEDS)) {
-                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta.mutation())) {
+                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta.mutation(), writeTimeMicros)) {
                     dueFeeds.add(feed);
                 }
             }

@@ -86,7 +86,8 @@ public final class FeedSource implements ReplicaObserver {
         if (batch.deltaBytes() > 0) {
             FeedPosition end = FeedPosition.createExact(
                     batch.record().getLastIndex(), batch.record().getLastChain());
-            source.getRecentDeltas().addBatch(new DeltaBatch(end, batch.deltas()), batch.deltaBytes());
+            source.getRecentDeltas()
+                    .addBatch(new DeltaBatch(end, batch.firstDeltaTimeMicros(), batch.deltas()), batch.deltaBytes());
         }
         source.checkSchema();
     }

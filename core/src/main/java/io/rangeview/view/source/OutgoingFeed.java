@@ -36,6 +36,7 @@ final class OutgoingFeed {
     private FeedPosition position;
     private long subscriberCursor;
     private List<RowMutation> unsentDeltas = List.of();
+    private long unsentWriteTimeMicros;
     private int unacknowledgedFrameCount;
     private long lastPacedFrameNanos;
 
@@ -152,10 +153,11 @@ final class OutgoingFeed {
     }
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */
-    boolean addDelta(RowMutation mutation) {
+    boolean addDelta(RowMutation mutation, long writeTimeMicros) {
         boolean isFirst = unsentDeltas.isEmpty();
         if (isFirst) {
             unsentDeltas = new ArrayList<>(2);
+            unsentWriteTimeMicros = writeTimeMicros;
         }
         unsentDeltas.add(mutation);
         return isFirst;
@@ -163,8 +165,8 @@ final class OutgoingFeed {
 
     /** Sends the added deltas, which are all up to {@code newPosition}. */
     void sendLiveFrame(FeedPosition newPosition) {
-        sender.sendDeferrable(
-                new StreamEvent.Frame(number, FrameKind.LIVE, subscriberCursor, newPosition, unsentDeltas));
+        sender.sendDeferrable(new StreamEvent.Frame(
+                number, FrameKind.LIVE, subscriberCursor, newPosition, unsentWriteTimeMicros, unsentDeltas));
         unsentDeltas = List.of();
         recordSentPosition(newPosition);
     }
@@ -179,7 +181,7 @@ final class OutgoingFeed {
         }
         unacknowledgedFrameCount++;
         lastPacedFrameNanos = nowNanos;
-        sender.sendBulk(new StreamEvent.Frame(number, kind, subscriberCursor, newPosition, mutations));
+        sender.sendBulk(new StreamEvent.Frame(number, kind, subscriberCursor, newPosition, 0, mutations));
         recordSentPosition(newPosition);
     }
 

@@ -46,7 +46,7 @@ final class RangeSource {
         void addBatch(DeltaBatch batch) {
             for (ViewDelta delta : batch.deltas()) {
                 if (delta.index() > afterIndex && delta.index() <= released.cursor()) {
-                    feedIndex.distributeDelta(replica.getRange(), delta, dueFeeds);
+                    feedIndex.distributeDelta(replica.getRange(), delta, batch.writeTimeMicros(), dueFeeds);
                     byteCount += delta.mutation().getByteCount();
                 }
             }
@@ -184,7 +184,7 @@ final class RangeSource {
                 boolean isSubscribed = delta.viewId() == feed.getViewId()
                         && feed.getViewRanges().get(delta.viewRange());
                 if (isSubscribed && delta.index() > cursor && delta.index() <= released.cursor()) {
-                    hasDeltas |= feed.addDelta(delta.mutation());
+                    hasDeltas |= feed.addDelta(delta.mutation(), batch.writeTimeMicros());
                 }
             }
             if (hasDeltas) {

@@ -29,8 +29,18 @@ public sealed interface StreamEvent extends Encodable {
         return OVERHEAD_BYTES;
     }
 
-    /** Moves a feed's segments from {@code fromCursor} to {@code position}. */
-    record Frame(int feedNumber, FrameKind kind, long fromCursor, FeedPosition position, List<RowMutation> mutations)
+    /**
+     * Moves a feed's segments from {@code fromCursor} to {@code position}.
+     *
+     * @param writeTimeMicros for a live frame, the cluster time of the first write of its oldest batch; otherwise 0. It only measures lag
+     */
+    record Frame(
+            int feedNumber,
+            FrameKind kind,
+            long fromCursor,
+            FeedPosition position,
+            long writeTimeMicros,
+            List<RowMutation> mutations)
             implements StreamEvent {
         private static final FrameKind[] KINDS = FrameKind.values();
 
@@ -58,7 +68,7 @@ public sealed interface StreamEvent extends Encodable {
                     .writeVarLong(feedNumber)
                     .writeEnum(kind)
                     .writeVarLong(fromCursor));
-            writer.writeList(mutations, RowMutation::writeToFeed);
+            writer.writeLong(writeTimeMicros).writeList(mutations, RowMutation::writeToFeed);
         }
     }
 
@@ -151,6 +161,7 @@ public sealed interface StreamEvent extends Encodable {
                         reader.readEnum(Frame.KINDS),
                         reader.readVarLong(),
                         FeedPosition.readFrom(reader),
+                        reader.readLong(),
                         reader.readList(RowMutation::readFromFeed));
             case QUEUED_TAG -> new Queued(reader.readVarInt());
             case START_TAG -> new Start(reader.readVarInt(), FeedPosition.readFrom(reader));

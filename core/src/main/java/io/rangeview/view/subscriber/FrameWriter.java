@@ -3,6 +3,7 @@ package io.rangeview.view.subscriber;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
+import io.rangeview.metrics.ViewLags;
 import io.rangeview.storage.Store;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.paging.MoveHistory;
@@ -15,6 +16,7 @@ import java.util.List;
 final class FrameWriter {
     private final SubscriberEnvironment environment;
     private final Counters counters;
+    private final ViewLags viewLags;
     private final Store store;
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
@@ -28,6 +30,7 @@ final class FrameWriter {
             MoveHistory moveHistory) {
         this.environment = environment;
         this.counters = environment.counters();
+        this.viewLags = environment.statistics().getViewLags();
         this.store = store;
         this.writer = writer;
         this.checkpointer = checkpointer;
@@ -42,6 +45,11 @@ final class FrameWriter {
         writeRows(group, rows);
         writer.recordLiveRows(queuedNanos);
         environment.statistics().recordViewWrites(rows, RowMutation::key);
+        recordLagAfterWrite(group.getFeed().getViewId(), frame.writeTimeMicros(), rows.size());
+    }
+
+    private void recordLagAfterWrite(int viewId, long writeTimeMicros, int rowCount) {
+        writer.runAfterWrite(() -> viewLags.recordRows(viewId, rowCount, writeTimeMicros, writer.getWriteEndMicros()));
     }
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
@@ -85,7 +93,7 @@ final class FrameWriter {
                         .metadataService()
                         .submit(new MetadataCommand.ReportSegmentDrift(
                                 environment.runtime().nodeId(),
-                                group.getViewRanges().cardinality(),
+                                group.getUnreportedSegmentCount(),
                                 group.getCopiedRowCount()));
             }
         }

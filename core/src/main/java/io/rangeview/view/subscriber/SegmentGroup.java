@@ -26,6 +26,7 @@ final class SegmentGroup {
     private boolean isCompletionFlushed;
     private boolean isRemoved;
     private boolean hasUnreportedDrift;
+    private boolean areSegmentsReported;
     private long copiedRowCount;
 
     SegmentGroup(IncomingFeed feed, BitSet viewRanges, FeedPosition position) {
@@ -114,13 +115,23 @@ final class SegmentGroup {
         isRemoved = true;
     }
 
-    /** Returns whether this group replaces drifted rows that no repair job knows of. */
+    /** Returns whether this group replaces drifted rows that no repair job counts. */
     boolean hasUnreportedDrift() {
         return hasUnreportedDrift;
     }
 
     void markUnreportedDrift() {
         hasUnreportedDrift = true;
+    }
+
+    /** Marks drift that a dry run has found. That job counts the segments, but ends before their rows are copied. */
+    void markUnreportedRows() {
+        hasUnreportedDrift = true;
+        areSegmentsReported = true;
+    }
+
+    int getUnreportedSegmentCount() {
+        return areSegmentsReported ? 0 : viewRanges.cardinality();
     }
 
     long getCopiedRowCount() {

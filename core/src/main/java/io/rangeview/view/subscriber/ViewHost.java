@@ -123,6 +123,10 @@ public final class ViewHost {
             return;
         }
         latestAssignment = assignment;
+        environment
+                .statistics()
+                .getViewLags()
+                .removeViews(viewId -> metadata.schema().findTable(viewId) == null);
         unpreparedFeeds.clear(); // Cancels the preparation of an earlier assignment.
         if (reconciledAssignment != null && assignment.onlyAddsTargetsTo(reconciledAssignment)) {
             unpreparedFeeds = new ArrayDeque<>();
@@ -184,9 +188,19 @@ public final class ViewHost {
 
     /** Rebuilds the segments of {@code viewRange} from those of {@code baseRanges} that this shard owns. */
     public void rebuildSegments(int viewId, int viewRange, IntPredicate baseRanges) {
+        rebuildSegments(viewId, viewRange, baseRanges, false);
+    }
+
+    /** With {@code reportsRows}, the copied rows are added to the totals of the next repair. */
+    public void rebuildSegments(int viewId, int viewRange, IntPredicate baseRanges, boolean reportsRows) {
         BitSet viewRanges = new BitSet();
         viewRanges.set(viewRange);
-        registry.listFeeds(viewId, baseRanges).forEach(feed -> segments.startRebuild(feed, viewRanges));
+        for (IncomingFeed feed : registry.listFeeds(viewId, baseRanges)) {
+            SegmentGroup group = segments.startRebuild(feed, viewRanges);
+            if (group != null && reportsRows) {
+                group.markUnreportedRows();
+            }
+        }
     }
 
     /**

@@ -37,6 +37,7 @@ final class ViewWriter {
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean isWriting;
     private long writeStartNanos;
+    private long writeEndMicros;
     private long queuedSourceDelayNanos = NO_LIVE_ROWS;
     private long writtenSourceDelayNanos = NO_LIVE_ROWS;
 
@@ -135,6 +136,11 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
+    /** Returns the cluster time at which the latest batch was stored. */
+    long getWriteEndMicros() {
+        return writeEndMicros;
+    }
+
     /** Notes that the next batch has live rows, which have waited {@code sourceDelayNanos} at their source. */
     void recordLiveRows(long sourceDelayNanos) {
         queuedSourceDelayNanos = Math.max(queuedSourceDelayNanos, sourceDelayNanos);
@@ -196,6 +202,7 @@ final class ViewWriter {
 
     private void finishWrite(Map<Integer, GateState> gateStates, List<Runnable> batchCallbacks) {
         isWriting = false;
+        writeEndMicros = runtime.clusterClock().getTimeMicros();
         gatePublisher.publishStates(gateStates, runtime.clusterClock());
         batchCallbacks.forEach(Runnable::run);
         dispatcher.requestRun();

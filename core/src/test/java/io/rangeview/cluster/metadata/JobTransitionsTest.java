@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand.RecordFailedJob;
 import io.rangeview.cluster.MetadataCommand.ReportBaseDrift;
 import io.rangeview.cluster.MetadataCommand.ReportDriftedReplica;
 import io.rangeview.cluster.MetadataCommand.ReportJobProgress;
@@ -12,6 +13,7 @@ import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.SetJobState;
 import io.rangeview.cluster.MetadataCommand.StartJob;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobProgress;
@@ -43,6 +45,39 @@ class JobTransitionsTest {
                 .contains("drop the view");
         cluster.submit(new UpdateSchema(1, schema.withTables(List.of())));
         assertThat(List.of(getJob(buildId), getJob(rebuildId))).allMatch(job -> job.state() == JobState.CANCELLED);
+    }
+
+    @Test
+    void keepsTheNameOfADroppedViewInItsEndedAndUnfinishedJobs() {
+        Schema schema = MetadataFixture.addView(Schema.EMPTY);
+        String viewName = schema.findTable(2).getQualifiedName();
+        long buildId =
+                finishJob(cluster.submit(new UpdateSchema(0, schema)).jobId()).id();
+        long rebuildId = cluster.submit(new StartJob(new JobSpecification(JobKind.REBUILD, 2, 0, 7, false)))
+                .jobId();
+
+        cluster.submit(new UpdateSchema(1, schema.withTables(List.of())));
+
+        assertThat(getJob(buildId).specification().droppedViewName()).isEqualTo(viewName);
+        assertThat(getJob(rebuildId).failure()).isEqualTo("view " + viewName + " was dropped or truncated");
+    }
+
+    @Test
+    void keepsTheLatestFailedBackupInAFullHistory() {
+        JobSpecification backup = JobSpecification.createBackupJob(
+                JobKind.BACKUP, 8, BackupOptions.createForBackup("/backups", "", 0), false);
+        long firstId =
+                cluster.submit(new RecordFailedJob(backup, "first cause")).jobId();
+        long secondId =
+                cluster.submit(new RecordFailedJob(backup, "second cause")).jobId();
+
+        for (int count = 0; count < JobScheduler.HISTORY_LENGTH; count++) {
+            finishJob(startJob(JobKind.REPAIR, true));
+        }
+
+        assertThat(getJob(firstId)).isNull();
+        assertThat(getJob(secondId).state()).isEqualTo(JobState.FAILED);
+        assertThat(getJob(secondId).failure()).isEqualTo("second cause");
     }
 
     @Test

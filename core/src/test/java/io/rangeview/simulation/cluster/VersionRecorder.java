@@ -3,6 +3,9 @@ package io.rangeview.simulation.cluster;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.metadata.RecordedMetadataLog;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
@@ -95,6 +98,10 @@ public final class VersionRecorder {
                 new MetadataCommand.GrantPermission("reader", new Grant(Permission.READ, null)),
                 new MetadataCommand.RevokePermissions("reader", List.of(Permission.READ), null, null),
                 new MetadataCommand.DropRole("reader"),
+                new MetadataCommand.RecordFailedJob(
+                        JobSpecification.createBackupJob(
+                                JobKind.BACKUP, 1, BackupOptions.createForBackup("/backups", "", 0), false),
+                        "no such directory"),
                 new MetadataCommand.FinalizeUpgrade(FeatureVersions.SUPPORTED.latest() + 1));
     }
 

@@ -105,7 +105,8 @@ class RecentDeltasTest {
             simulator.getRandom().nextBytes(record);
             viewDeltas.add(new ViewDelta(index, 2, 7, new RowMutation(new byte[0], record, List.of(), List.of())));
         }
-        DeltaBatch batch = new DeltaBatch(FeedPosition.createExact(lastIndex, simulator.drawId()), viewDeltas);
+        DeltaBatch batch =
+                new DeltaBatch(FeedPosition.createExact(lastIndex, simulator.drawId()), lastIndex, viewDeltas);
         target.addBatch(batch, (long) recordBytes * viewDeltas.size());
         return batch;
     }

@@ -75,6 +75,6 @@ class SegmentGroupTest {
     }
 
     private static StreamEvent.Frame createFrame(FrameKind kind, long fromCursor, FeedPosition position) {
-        return new StreamEvent.Frame(1, kind, fromCursor, position, List.of());
+        return new StreamEvent.Frame(1, kind, fromCursor, position, 0, List.of());
     }
 }

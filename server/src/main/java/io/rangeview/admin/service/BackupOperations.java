@@ -67,6 +67,28 @@ final class BackupOperations {
             throw new AdminException(
                     HTTP_BAD_REQUEST, "keep_seconds must not be negative, got " + request.keepSeconds());
         }
+        String name;
+        try {
+            name = prepareLocation(location);
+        } catch (AdminException exception) {
+            recordFailedBackup(location, String.valueOf(exception.getMessage()));
+            throw exception;
+        }
+        if (request.continuous()) {
+            startJob(JobKind.ARCHIVE, BackupOptions.createForBackup(location, "", request.keepSeconds()), false);
+        }
+        return startJob(JobKind.BACKUP, BackupOptions.createForBackup(location, name, request.keepSeconds()), false);
+    }
+
+    /** The caller of a scheduled backup may not read its error, so the job history must have it. */
+    private void recordFailedBackup(String location, String failure) {
+        JobSpecification specification =
+                createSpecification(JobKind.BACKUP, BackupOptions.createForBackup(location, "", 0), false);
+        metadataAccess.submitReport(new MetadataCommand.RecordFailedJob(specification, failure));
+    }
+
+    /** Reserves {@code location} for this cluster, and returns the name of its next backup. */
+    private String prepareLocation(String location) {
         awaitStorage(
                 new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId()).reserveLocation(storage, location));
         // A backup that is still running has a name, and no manifest yet.
@@ -78,11 +100,7 @@ final class BackupOperations {
         List<String> names = Stream.concat(startedNames, listBackupNames(location).stream())
                 .sorted()
                 .toList();
-        String name = Manifest.createBackupName(names, Instant.now());
-        if (request.continuous()) {
-            startJob(JobKind.ARCHIVE, BackupOptions.createForBackup(location, "", request.keepSeconds()), false);
-        }
-        return startJob(JobKind.BACKUP, BackupOptions.createForBackup(location, name, request.keepSeconds()), false);
+        return Manifest.createBackupName(names, Instant.now());
     }
 
     BackupList listBackups(BackupRequest request) {
@@ -200,10 +218,13 @@ final class BackupOperations {
     }
 
     private JobStatus startJob(JobKind kind, BackupOptions options, boolean isDryRun) {
-        int rangeCount = metadataAccess.getLocalCopy().identity().rangeCount();
-        var command =
-                new MetadataCommand.StartJob(JobSpecification.createBackupJob(kind, rangeCount, options, isDryRun));
+        var command = new MetadataCommand.StartJob(createSpecification(kind, options, isDryRun));
         return jobs.getJob(metadataAccess.submitCommand(command).jobId());
+    }
+
+    private JobSpecification createSpecification(JobKind kind, BackupOptions options, boolean isDryRun) {
+        int rangeCount = metadataAccess.getLocalCopy().identity().rangeCount();
+        return JobSpecification.createBackupJob(kind, rangeCount, options, isDryRun);
     }
 
     private static <T> T awaitStorage(CompletableFuture<T> future) {

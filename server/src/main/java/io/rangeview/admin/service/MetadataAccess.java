@@ -26,6 +26,8 @@ final class MetadataAccess {
 
     private static final Duration FALLBACK_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
+
     private final MetadataService service;
 
     MetadataAccess(MetadataService service) {
@@ -60,6 +62,14 @@ final class MetadataAccess {
             throw new AdminException(HTTP_CONFLICT, result.message());
         }
         return result;
+    }
+
+    /** Submits {@code command}, and waits briefly for it. The caller has an error to return, which no failure of this may replace. */
+    void submitReport(MetadataCommand command) {
+        service.submit(command)
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     static <T> T awaitResult(CompletableFuture<T> future, String timeoutMessage) {

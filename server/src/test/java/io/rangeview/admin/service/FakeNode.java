@@ -25,6 +25,7 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.TableLatencies;
+import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus;
@@ -121,7 +122,16 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 new NodeStatus.Replica(0, true, false, 1, 5, 5),
                 new NodeStatus.Replica(1, isReplicaServing, !isReplicaServing, leaderId, 5, 5));
         NodeStatus.View view = new NodeStatus.View(
-                VIEW_ID, 2, readableRanges, 10 * nodeId, 2, readableRanges.size(), omittedRows, List.of(), 0);
+                VIEW_ID,
+                2,
+                readableRanges,
+                10 * nodeId,
+                2,
+                readableRanges.size(),
+                omittedRows,
+                List.of(),
+                0,
+                ViewLag.EMPTY);
         statuses.put(nodeId, createStatus(nodeId, reportedReplicas, List.of(view)));
     }
 

@@ -16,6 +16,7 @@ import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.metrics.Access;
+import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Schema;
@@ -103,8 +104,7 @@ final class LargeCluster {
 
     private static Job createFailedBackup() {
         BackupOptions options = new BackupOptions("/backups/" + HOSTILE_NAME, "first", null, null, false);
-        JobSpecification specification = new JobSpecification(
-                JobKind.BACKUP, JobSpecification.ALL_VIEWS, 0, RANGE_COUNT - 1, false, List.of(), options);
+        JobSpecification specification = JobSpecification.createBackupJob(JobKind.BACKUP, RANGE_COUNT, options, false);
         long endMillis = System.currentTimeMillis();
         return new Job(
                 10,
@@ -167,7 +167,8 @@ final class LargeCluster {
                 finishedTaskCount,
                 List.of(),
                 counts.listBlocks(),
-                0);
+                0,
+                ViewLag.EMPTY);
         List<NodeStatus.Replica> replicas = heldRanges.stream()
                 .mapToObj(range -> new NodeStatus.Replica(
                         range, true, false, ranges.get(range).replicas().getFirst(), 5, 5))

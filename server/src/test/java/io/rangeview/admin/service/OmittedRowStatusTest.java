@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
+import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,8 +13,8 @@ final class OmittedRowStatusTest {
     @Test
     void viewThatRefusesReadsForAnOversizedKeyIsNotReady() {
         FakeNode node = new FakeNode();
-        NodeStatus.View report =
-                new NodeStatus.View(FakeNode.VIEW_ID, 2, List.of(0, 1), 10, 2, 2, List.of("id = 7"), List.of(), 0);
+        NodeStatus.View report = new NodeStatus.View(
+                FakeNode.VIEW_ID, 2, List.of(0, 1), 10, 2, 2, List.of("id = 7"), List.of(), 0, ViewLag.EMPTY);
         node.statuses.replaceAll((nodeId, status) -> FakeNode.createStatus(nodeId, status.replicas(), List.of(report)));
 
         ClusterStatus.ViewSummary view = ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1)
