@@ -25,6 +25,10 @@ for its unarchived parts, which depends on no clock.
 **Wrong guess.** The first version kept a partition's order only among entries *applied* within those 250 ms. Seed 100 of `--scenario network --workload archive` had a partition delete
 that waited for locks for longer, and then a part that wrote a row which the delete had found absent. The restore had the part without the delete. Queued writes now record their arrival.
 
+**A delete is not idempotent.** A restore finishes the range deletes that its cut has begun, and was assumed to do no harm if it repeated a step. But a step also removes what was written after the delete.
+In two of the simulation's seeds, a part wrote a row just after the last step, and the restore deleted it again. The replay now follows every step, also those outside the cut, and excludes such rows.
+Each step names what its predecessor left, so a delete that was unfinished in the backup is followed too. Before, it counted as unfinished until the range had no other.
+
 **A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. The first fix refused such a time, and missed two cases:
 
 - A part that follows a column's drop loses that column even if no sweep has touched its row, which gave a wrong answer. Its own value for the column is nowhere in the archive, so that table stays refused.

@@ -5,17 +5,12 @@ import io.rangeview.backup.format.Layer;
 import io.rangeview.backup.format.LayerMerger;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.archive.ArchivedChange;
-import io.rangeview.table.changelog.WriteId;
-import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -40,10 +35,7 @@ final class ArchiveReplay {
     private final RangeCut cut;
     private final RowSorter sorter;
     private final Map<Integer, Long> tableDigests;
-    private final Map<WriteId, List<PendingDelete.Remainder>> remaindersByWriteId = new LinkedHashMap<>();
-
-    /** Whether a delete that was unfinished in the backup may still be. The image does not hold its id. */
-    private boolean mayHaveImageDeletes = true;
+    private final ReplayedDeletes deletes;
 
     /** {@code image} has a digest for each table to restore. */
     ArchiveReplay(TaskEnvironment environment, Steps steps, String location, RangeImage image, RangeCut cut) {
@@ -52,6 +44,7 @@ final class ArchiveReplay {
         this.location = location;
         this.image = image;
         this.cut = cut;
+        this.deletes = new ReplayedDeletes(image.pendingDeletes());
         this.sorter = new RowSorter(environment, steps, image);
         this.tableDigests = new HashMap<>(image.tableDigests());
         tableDigests.replaceAll(
@@ -119,37 +112,29 @@ final class ArchiveReplay {
     }
 
     private void replayElement(ArchiveSegment.Element element) {
-        if (!cut.containsEntry(element.index())) {
-            return;
-        }
+        boolean isInPrefix = element.index() <= cut.prefixIndex();
         if (element.change() instanceof ArchivedChange.RowVersion(long digestDelta, RowMutation row)) {
-            if (tableDigests.computeIfPresent(RowKeys.getTableId(row.key()), (_, digest) -> digest + digestDelta)
-                    != null) {
+            if (cut.containsEntry(element.index())
+                    && tableDigests.computeIfPresent(RowKeys.getTableId(row.key()), (_, digest) -> digest + digestDelta)
+                            != null) {
                 sorter.addVersion(row);
+                if (!isInPrefix && row.record() != null) {
+                    deletes.addLaterRow(row.key());
+                }
             }
         } else if (element.change() instanceof ArchivedChange.DeleteStep step) {
-            if (element.index() > cut.prefixIndex()) {
-                // The cut may lack the step before this one.
-                remaindersByWriteId.putIfAbsent(step.id(), step.remainders());
+            if (isInPrefix) {
+                deletes.addPrefixStep(step);
             } else {
-                remaindersByWriteId.compute(
-                        step.id(), (_, _) -> step.remainders().isEmpty() ? null : step.remainders());
-                mayHaveImageDeletes &= step.hasOtherDeletes();
+                deletes.addLaterStep(step, cut.containsEntry(element.index()));
             }
         }
     }
 
     private RangeImage createImage(List<Layer> newLayers) {
-        List<PendingDelete.Remainder> remainders = new ArrayList<>();
-        if (mayHaveImageDeletes) {
-            remainders.addAll(new ByteReader(image.pendingDeletes()).readList(PendingDelete.Remainder::readFrom));
-        }
-        remaindersByWriteId.values().forEach(remainders::addAll);
         return image.withContent(
                 tableDigests,
-                new ByteWriter()
-                        .writeList(remainders, PendingDelete.Remainder::writeTo)
-                        .toByteArray(),
+                deletes.encodeRemainders(),
                 Stream.concat(image.layers().stream(), newLayers.stream()).toList());
     }
 }

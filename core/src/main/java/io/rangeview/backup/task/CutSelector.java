@@ -6,6 +6,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ final class CutSelector {
     private final SortedSet<Long> laterIndexes = new TreeSet<>();
     private final LongHashSet selectedKeyHashes = new LongHashSet();
     private final Set<Integer> selectedTableIds = new HashSet<>();
+    private final Set<WriteId> selectedDeleteIds = new HashSet<>();
     private final Map<Integer, Long> cleanupDigestDeltas = new TreeMap<>();
     private final Map<Integer, Integer> droppedColumnCounts = new TreeMap<>();
 
@@ -98,17 +100,32 @@ final class CutSelector {
 
     private void selectIfRequired(boolean comparesPartitions) {
         if (!laterIndexes.isEmpty()
-                && listEntryRows().stream()
-                        .map(row -> row.mutation().key())
-                        .anyMatch(key -> selectedKeyHashes.contains(
-                                comparesPartitions ? hashPartition(key) : Hashes.hashBytes(key)))) {
+                && entryElements.stream()
+                        .anyMatch(element -> precedesSelectedEntry(element.change(), comparesPartitions))) {
             selectEntry();
         }
     }
 
+    private boolean precedesSelectedEntry(ArchivedChange change, boolean comparesPartitions) {
+        return switch (change) {
+            case ArchivedChange.RowVersion row ->
+                selectedKeyHashes.contains(
+                        comparesPartitions
+                                ? hashPartition(row.mutation().key())
+                                : Hashes.hashBytes(row.mutation().key()));
+            case ArchivedChange.DeleteStep step -> selectedDeleteIds.contains(step.id());
+            default -> false;
+        };
+    }
+
     private void selectEntry() {
         laterIndexes.add(entryElements.getLast().index());
-        entryElements.forEach(element -> raiseBounds(element.change()));
+        for (ArchiveSegment.Element element : entryElements) {
+            raiseBounds(element.change());
+            if (element.change() instanceof ArchivedChange.DeleteStep step) {
+                selectedDeleteIds.add(step.id());
+            }
+        }
         for (ArchivedChange.RowVersion row : listEntryRows()) {
             byte[] key = row.mutation().key();
             selectedKeyHashes.add(Hashes.hashBytes(key));

@@ -150,7 +150,8 @@ final class WriteApplier {
         recorder.getStreams().setTransaction(partId == null ? null : partId.transactionId());
         recorder.recordPartition(partition);
         recorder.getStreams().setTransaction(null);
-        archiveDeleteStep(pending.id(), partition.getUnfinishedDeletes());
+        recorder.archiveChange(
+                new ArchivedChange.DeleteStep(pending.id(), pending.remainders(), partition.getUnfinishedDeletes()));
         return finishStep(pending.id(), partition.getUnfinishedDeletes()) == null
                 ? null
                 : new WriteOutcome(pending.id(), failure);
@@ -175,7 +176,7 @@ final class WriteApplier {
                 isMerged = true;
                 attemptMark = AttemptCheck.findMark(state, command.write().timestamp());
                 if (!edited.unfinishedDeletes().isEmpty()) {
-                    archiveDeleteStep(id, edited.unfinishedDeletes());
+                    recorder.archiveChange(new ArchivedChange.DeleteStep(id, List.of(), edited.unfinishedDeletes()));
                 }
                 yield finishStep(id, edited.unfinishedDeletes());
             }
@@ -234,10 +235,5 @@ final class WriteApplier {
         }
         state.addPendingDelete(new PendingDelete(id, unfinishedDeletes));
         return null;
-    }
-
-    private void archiveDeleteStep(WriteId id, List<PendingDelete.Remainder> remainders) {
-        recorder.archiveChange(new ArchivedChange.DeleteStep(
-                id, remainders, !state.getPendingWork().getDeletes().isEmpty()));
     }
 }

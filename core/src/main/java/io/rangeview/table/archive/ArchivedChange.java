@@ -70,13 +70,15 @@ public sealed interface ArchivedChange extends Encodable {
         }
     }
 
-    /** Follows the rows of each step of a delete that takes several entries. The last step has no {@code remainders}. */
-    record DeleteStep(WriteId id, List<PendingDelete.Remainder> remainders, boolean hasOtherDeletes)
+    /** Follows the rows of each step of a delete that takes several entries. The first has no {@code oldRemainders}, and the last no {@code newRemainders}. */
+    record DeleteStep(
+            WriteId id, List<PendingDelete.Remainder> oldRemainders, List<PendingDelete.Remainder> newRemainders)
             implements ArchivedChange {
         @Override
         public void writeTo(ByteWriter writer) {
             id.writeTo(writer.writeByte(DELETE_STEP_TAG));
-            writer.writeList(remainders, PendingDelete.Remainder::writeTo).writeBoolean(hasOtherDeletes);
+            writer.writeList(oldRemainders, PendingDelete.Remainder::writeTo);
+            writer.writeList(newRemainders, PendingDelete.Remainder::writeTo);
         }
     }
 
@@ -106,7 +108,7 @@ public sealed interface ArchivedChange extends Encodable {
                 new DeleteStep(
                         WriteId.readFrom(reader),
                         reader.readList(PendingDelete.Remainder::readFrom),
-                        reader.readBoolean());
+                        reader.readList(PendingDelete.Remainder::readFrom));
             case SCHEMA_TAG -> new SchemaVersion(reader.readLong(), reader.readVarLong(), reader.readBytes());
             default -> throw new DecodingException("an archived change has the unknown tag " + tag);
         };

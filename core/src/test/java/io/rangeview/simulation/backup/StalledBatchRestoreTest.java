@@ -16,6 +16,8 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
@@ -38,6 +40,7 @@ class StalledBatchRestoreTest {
     private static final int INITIAL_DRIVER = 1;
     private static final int BATCH_DRIVER = 2;
     private static final int LATER_DRIVER = 3;
+    private static final RowOperation BATCH_UPSERT = createUpsert(BATCH_STOP, BATCH_DRIVER, 1);
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
     private final SimulatedNetwork network = cluster.getCluster().getNetwork();
@@ -49,10 +52,10 @@ class StalledBatchRestoreTest {
     @Test
     void refusesTimeWhoseBatchHasLostValueToLaterColumnDrop() {
         startArchive(cluster);
-        stallBatch();
+        stallBatches(BATCH_UPSERT);
         long timeMicros = markTime(cluster);
         dropManifestColumn();
-        finishBatch();
+        finishBatches();
 
         assertThat(runRestore(cluster, timeMicros, "copy").failure())
                 .contains("freight.shipments only after a later ALTER TABLE");
@@ -60,16 +63,9 @@ class StalledBatchRestoreTest {
 
     @Test
     void restoresBatchWhoseRowWasSweptLaterWithoutLaterWrite() {
-        for (int firstStop = 0; firstStop <= BATCH_STOP; firstStop += 500) {
-            cluster.waitFor(cluster.startWrite(
-                    cluster.getMachine(0),
-                    stalledId,
-                    IntStream.range(firstStop, firstStop + 500)
-                            .mapToObj(stop -> createUpsert(stop, INITIAL_DRIVER, 1))
-                            .toList()));
-        }
+        writeLargePartition();
         startArchive(cluster);
-        stallBatch();
+        stallBatches(BATCH_UPSERT);
         // The write must precede the sweep's last step.
         cluster.getMachines()
                 .forEach(machine ->
@@ -84,7 +80,7 @@ class StalledBatchRestoreTest {
                         List.of(Values.encodeInt(BATCH_STOP - 1)),
                         false,
                         List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(LATER_DRIVER)))))));
-        finishBatch();
+        finishBatches();
 
         List<Integer> drivers =
                 ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER);
@@ -95,28 +91,57 @@ class StalledBatchRestoreTest {
                 .containsExactly(BATCH_DRIVER, BATCH_DRIVER);
     }
 
-    private void stallBatch() {
+    @Test
+    void keepsRowThatBatchWritesAfterDeleteOfSeveralSteps() {
+        writeLargePartition();
+        startArchive(cluster);
+        byte[] prefix = RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(stalledId)));
+        stallBatches(new RowOperation.DeleteRange(KeyRange.ofPrefix(prefix)), BATCH_UPSERT);
+        long timeMicros = markTime(cluster);
+        finishBatches();
+
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER))
+                .containsExactly(BATCH_DRIVER, BATCH_DRIVER);
+    }
+
+    private void writeLargePartition() {
+        for (int firstStop = 0; firstStop <= BATCH_STOP; firstStop += 500) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0),
+                    stalledId,
+                    IntStream.range(firstStop, firstStop + 500)
+                            .mapToObj(stop -> createUpsert(stop, INITIAL_DRIVER, 1))
+                            .toList()));
+        }
+    }
+
+    /** Starts one batch for each of {@code stalledOperations}. */
+    private void stallBatches(RowOperation... stalledOperations) {
         cluster.waitUntilHealthy();
-        Machine coordinator = getLeader(FIRST_ID);
-        List<PartitionWrite> parts = IntStream.of(FIRST_ID, stalledId)
-                .mapToObj(id -> new PartitionWrite(
-                        Shipments.TABLE.id(),
-                        getMetadata(cluster).schema().version(),
-                        List.of(Values.encodeInt(id)),
-                        List.of(createUpsert(BATCH_STOP, BATCH_DRIVER, 1)),
-                        WriteTimestamp.NONE,
-                        true))
-                .toList();
-        // Only the second part's prepare and its vote pass. The coordinator's requests to itself are no messages.
-        var messageCount = new AtomicInteger();
-        network.setFilter((_, _, channel, _) -> channel == Channel.REQUEST && messageCount.incrementAndGet() > 2);
-        var _ = cluster.call(coordinator, node -> node.getDatabase().writeBatch(parts));
+        for (RowOperation operation : stalledOperations) {
+            List<PartitionWrite> parts = List.of(createPart(FIRST_ID, BATCH_UPSERT), createPart(stalledId, operation));
+            // Only the second part's prepare and its vote pass. The coordinator's requests to itself are no messages.
+            var messageCount = new AtomicInteger();
+            network.setFilter((_, _, channel, _) -> channel == Channel.REQUEST && messageCount.incrementAndGet() > 2);
+            var _ = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
+            cluster.runFor(Duration.ofMillis(30));
+        }
         cluster.runFor(Duration.ofMillis(500));
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
                 .containsOnlyOnce(BATCH_DRIVER);
     }
 
-    private void finishBatch() {
+    private PartitionWrite createPart(int id, RowOperation operation) {
+        return new PartitionWrite(
+                Shipments.TABLE.id(),
+                getMetadata(cluster).schema().version(),
+                List.of(Values.encodeInt(id)),
+                List.of(operation),
+                WriteTimestamp.NONE,
+                true);
+    }
+
+    private void finishBatches() {
         cluster.runFor(Duration.ofSeconds(10));
         network.setFilter((_, _, _, _) -> false);
         waitUntilArchived(cluster);
