@@ -25,6 +25,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>kafka</module>
+    <module>packaging</module>
   </modules>
 
   <properties>

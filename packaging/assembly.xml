@@ -5,6 +5,13 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <files>
+    <file>
+      <source>${project.basedir}/../kafka/target/rangeview-kafka-${project.version}-plugin.zip</source>
+      <outputDirectory>distribution/kafka</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${project.basedir}/..</directory>
@@ -32,7 +39,7 @@
       <fileMode>0644</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${distribution.directory}</directory>
+      <directory>${project.basedir}/../cli/target/distribution</directory>
       <outputDirectory>distribution</outputDirectory>
       <excludes>
         <exclude>native/*.marker</exclude>

@@ -36,6 +36,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No full repair has completed for two days, or ever. See docs/operations.md."
+      - alert: RangeviewBackupFailed
+        expr: max by (job) (rangeview_failed_backups) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The last backup failed. Its cause is in 'rangeview status'. See docs/backup.md."
       - alert: RangeviewArchiveLagging
         expr: max by (job) (rangeview_archive_lag_seconds) > 60
         for: 5m

@@ -77,7 +77,7 @@ final class RemoveNodeCommandTest {
 
     private static NodeSummary createNode(long id, String address, int adminPort) {
         return new NodeSummary(
-                id, address, adminPort, "site", "rack", "machine", "ACTIVE", true, false, 1, 0, 0, 0, null);
+                id, address, adminPort, "site", "rack", "machine", "ACTIVE", true, false, 1, 0, 0, 0, 0, null, null);
     }
 
     private static ClusterStatus createStatus(NodeSummary... nodes) {

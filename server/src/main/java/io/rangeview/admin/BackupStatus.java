@@ -7,6 +7,8 @@ import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  * How much a loss of the cluster would lose. Times are Unix times, and 0 stands for none.
  *
  * @param archive null without a continuous backup
+ * @param failures the backups that have failed since the last complete one, oldest first
  */
 public record BackupStatus(
         long lastBackupEndTimeMillis,
         long lastBackupAgeMillis,
-        @Nullable Archive archive) {
+        @Nullable Archive archive,
+        List<Failure> failures) {
+    /** A failed backup job. */
+    public record Failure(long jobId, String location, long endTimeMillis, String cause) {}
+
     /**
      * The state of the continuous backup.
      *
@@ -34,7 +41,13 @@ public record BackupStatus(
             long lagMillis,
             long gapStartTimeMillis,
             long gapEndTimeMillis,
-            @Nullable String problem) {}
+            @Nullable String problem) {
+        private static final long MAX_LAG_MILLIS = TimeUnit.SECONDS.toMillis(60);
+
+        public boolean isBehind() {
+            return problem != null || lagMillis > MAX_LAG_MILLIS;
+        }
+    }
 
     public static BackupStatus fromMetadata(ClusterMetadata metadata, long nowMillis) {
         long endMillis = metadata.jobs().stream()
@@ -46,7 +59,22 @@ public record BackupStatus(
         return new BackupStatus(
                 endMillis,
                 endMillis == 0 ? 0 : Math.max(0, nowMillis - endMillis),
-                job == null ? null : describeArchive(job, nowMillis));
+                job == null ? null : describeArchive(job, nowMillis),
+                listFailures(metadata, endMillis));
+    }
+
+    private static List<Failure> listFailures(ClusterMetadata metadata, long afterMillis) {
+        return metadata.jobs().stream()
+                .filter(job -> job.getKind() == JobKind.BACKUP
+                        && job.state() == JobState.FAILED
+                        && job.endedAtMillis() > afterMillis)
+                .sorted(Comparator.comparingLong(Job::endedAtMillis))
+                .map(job -> new Failure(
+                        job.id(),
+                        requireNonNull(job.specification().backup()).location(),
+                        job.endedAtMillis(),
+                        String.valueOf(job.failure())))
+                .toList();
     }
 
     private static Archive describeArchive(Job job, long nowMillis) {

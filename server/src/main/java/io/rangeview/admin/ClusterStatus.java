@@ -2,8 +2,10 @@ package io.rangeview.admin;
 
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.codec.RowData;
+import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus.WaitCause;
+import io.rangeview.storage.RangeMigration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +89,9 @@ public record ClusterStatus(
      * @param live whether it answered this status request
      * @param replicaCount the ranges that the metadata assigns to it, as a replica or a witness
      * @param leaderCount the ranges that it leads
+     * @param totalDiskBytes the size of its volume, or 0 if that is unknown
      * @param version null unless it is live
+     * @param migration null unless it is moving base ranges to stores of their own
      */
     public record NodeSummary(
             long id,
@@ -103,7 +107,9 @@ public record ClusterStatus(
             int leaderCount,
             long diskBytes,
             long freeDiskBytes,
-            @Nullable String version) {
+            long totalDiskBytes,
+            @Nullable String version,
+            @Nullable RangeMigration migration) {
         /** Returns {@link #address} without the internode port. */
         public String getIpAddress() {
             return address.replaceFirst("^(?:([0-9.]+)|\\[(.+)]):\\d+$", "$1$2");
@@ -166,19 +172,32 @@ public record ClusterStatus(
     public record Exclusion(String node, boolean metadata, List<Integer> ranges) {}
 
     /**
-     * One view. A view replica is one range of the view on one node.
+     * One view or index. A view replica is one range of the view on one node.
      *
-     * @param name {@code keyspace.view}
+     * @param name {@code keyspace.view}, or {@code keyspace.table.index}
      * @param freshReplicaCount the complete replicas whose proofs are younger than the view's {@code max_staleness}
      * @param maxLagMillis the age of the oldest freshness proof on a complete replica: an upper bound on the lag
+     * @param measuredLag null if no row has changed in the last 10 to 20 s
      * @param omittedRows the primary keys of base rows that the view cannot hold because a key value is too long
      */
     public record ViewSummary(
             String name,
+            boolean index,
             ViewState state,
             int replicaCount,
             int completeReplicaCount,
             int freshReplicaCount,
             long maxLagMillis,
+            long maxStalenessMillis,
+            @Nullable MeasuredLag measuredLag,
             @RowData List<String> omittedRows) {}
+
+    /** The time from a write's proposal until a view replica has stored it, over all replicas. */
+    public record MeasuredLag(double p50Millis, double p99Millis) {
+        public static @Nullable MeasuredLag fromHistogram(LatencyHistogram lags) {
+            return lags.countRequests() == 0
+                    ? null
+                    : new MeasuredLag(lags.estimateQuantileNanos(0.5) / 1e6, lags.estimateQuantileNanos(0.99) / 1e6);
+        }
+    }
 }

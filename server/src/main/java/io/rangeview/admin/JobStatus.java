@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param rangeCount how many of the base ranges from {@code firstRange} to {@code lastRange} it covers
  * @param fullRepair it is a repair of all ranges and all views, and no dry run
  * @param location of a backup or restore, whose {@code rebuiltRows} and {@code scannedBytes} are what it has copied
- * @param backup the name of the backup at {@code location}
+ * @param backup the name of the backup at {@code location}; empty if the job has none
  */
 public record JobStatus(
         long id,
@@ -54,6 +54,10 @@ public record JobStatus(
 
     public boolean hasCompletedFullRepair() {
         return fullRepair && state.equals("DONE");
+    }
+
+    public boolean isFailedBackup() {
+        return kind.equals("BACKUP") && state.equals("FAILED");
     }
 
     public boolean hasFoundDrift() {

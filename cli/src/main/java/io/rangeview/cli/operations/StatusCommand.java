@@ -122,18 +122,21 @@ public final class StatusCommand extends BaseCommand {
             printSection(createViewTable(status.views()));
             status.views().forEach(this::printOmittedRows);
         }
-        List<JobStatus> unfinishedJobs =
-                status.jobs().stream().filter(job -> !job.hasEnded()).toList();
-        if (!unfinishedJobs.isEmpty()) {
+        List<JobStatus> listedJobs = status.jobs().stream()
+                .filter(job -> !job.hasEnded() || job.isFailedBackup())
+                .toList();
+        if (!listedJobs.isEmpty()) {
             getOutput().println();
-            JobReports.printJobs(unfinishedJobs, getOutput());
+            JobReports.printJobs(listedJobs, getOutput());
         }
         printRetainedTables(status.retainedTables());
         printPartitions(status.partitions());
     }
 
     private void printBackupStatus(BackupStatus backup) {
-        if (backup.lastBackupEndTimeMillis() != 0) {
+        if (backup.lastBackupEndTimeMillis() == 0) {
+            getOutput().println("No backup has completed.");
+        } else {
             getOutput()
                     .printf(
                             "The last backup ended at %s, %d minutes ago.%n",
@@ -149,6 +152,10 @@ public final class StatusCommand extends BaseCommand {
                             formatTime(archive.endTimeMillis()),
                             Duration.ofMillis(archive.lagMillis()).toSeconds());
         }
+    }
+
+    private static String formatMillis(double millis) {
+        return String.format(Locale.ROOT, "%.1f ms", millis);
     }
 
     private static String formatTime(long timeMillis) {
@@ -251,14 +258,17 @@ public final class StatusCommand extends BaseCommand {
     }
 
     private static TextTable createViewTable(List<ViewSummary> views) {
-        var table = new TextTable("view", "state", "replicas", "complete", "fresh", "lag bound");
+        var table = new TextTable("view", "state", "replicas", "complete", "fresh", "lag p50", "lag p99", "lag bound");
         for (ViewSummary view : views) {
+            ClusterStatus.MeasuredLag lag = view.measuredLag();
             table.addRow(
                     view.name(),
                     view.state(),
                     view.replicaCount(),
                     view.completeReplicaCount(),
                     view.freshReplicaCount(),
+                    lag == null ? "-" : formatMillis(lag.p50Millis()),
+                    lag == null ? "-" : formatMillis(lag.p99Millis()),
                     view.maxLagMillis() + " ms");
         }
         return table;

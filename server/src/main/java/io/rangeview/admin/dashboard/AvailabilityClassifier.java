@@ -1,5 +1,8 @@
 package io.rangeview.admin.dashboard;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
 import io.rangeview.admin.ClusterStatus.ViewSummary;
@@ -12,10 +15,13 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reduces successive cluster statuses to an {@link Availability}. Not thread-safe. */
 final class AvailabilityClassifier {
@@ -23,6 +29,8 @@ final class AvailabilityClassifier {
 
     /** Below this share, refusals are shown only in the chart. */
     private static final double MIN_REPORTED_REFUSAL_SHARE = 0.01;
+
+    private static final int MAX_NAMED_NODES = 3;
 
     private Set<Integer> previousLeaderlessRanges = Set.of();
 
@@ -73,13 +81,36 @@ final class AvailabilityClassifier {
     private static Availability describeRangeOutage(ClusterStatus status, long unavailableCount) {
         long downCount = countDownNodes(status);
         String effect = "Reads and writes fail in " + formatRangeShare(status, unavailableCount)
-                + (status.views().isEmpty() ? "." : ", and all view reads are refused after max_staleness.");
+                + describeViewRefusals(status) + ".";
         if (2 * downCount >= status.nodes().size()) {
-            effect +=
-                    " This node reaches no majority, so it may be the one that is cut off: check the page of another.";
+            effect += " This node reaches no majority, so it may be the one that is cut off.";
         }
         String cause = downCount > 0 ? formatQuantity(downCount, "node") + " down" : "ranges without a leader";
-        return new Availability(Level.OUTAGE, "Outage: " + cause, effect);
+        return new Availability(Level.OUTAGE, "Outage: " + cause, effect, findNextStep(status));
+    }
+
+    private static String describeViewRefusals(ClusterStatus status) {
+        if (status.views().isEmpty()) {
+            return "";
+        }
+        LongSummaryStatistics limits = status.views().stream()
+                .mapToLong(view -> Math.ceilDiv(view.maxStalenessMillis(), 1000))
+                .summaryStatistics();
+        return ", and all view reads are refused after " + limits.getMin()
+                + (limits.getMax() > limits.getMin() ? " to " + limits.getMax() : "") + " s";
+    }
+
+    private static @Nullable String findNextStep(ClusterStatus status) {
+        List<String> addresses = status.nodes().stream()
+                .filter(node -> !node.live())
+                .map(ClusterStatus.NodeSummary::address)
+                .toList();
+        if (addresses.isEmpty()) {
+            return null;
+        }
+        return "Start "
+                + (addresses.size() <= MAX_NAMED_NODES ? String.join(" and ", addresses) : "the nodes that are down")
+                + ". If that is impossible, see the details.";
     }
 
     /** Describes a cluster in which every range has a majority, and every view that is built has fresh replicas. */
@@ -122,14 +153,44 @@ final class AvailabilityClassifier {
             return new Availability(Level.DEGRADED, "Refusing requests", effect.toString());
         }
         if (status.healthy()) {
-            return new Availability(Level.HEALTHY, "Healthy", effect.toString());
+            String backupProblem = findBackupProblem(status.backup());
+            return new Availability(
+                    backupProblem == null ? Level.HEALTHY : Level.DEGRADED,
+                    requireNonNullElse(backupProblem, "Healthy"),
+                    effect.toString());
         }
         if (areProblemsCausedByJobs(status)) {
-            boolean isBuilding =
-                    status.jobs().stream().anyMatch(job -> job.kind().equals(JobKind.BUILD.name()) && !job.hasEnded());
-            return new Availability(Level.MAINTENANCE, isBuilding ? "Building" : "Rebuilding", effect.toString());
+            return describeMaintenance(status, effect.toString());
         }
         return new Availability(Level.DEGRADED, "Degraded", effect.toString());
+    }
+
+    private static @Nullable String findBackupProblem(@Nullable BackupStatus backup) {
+        if (backup != null && !backup.failures().isEmpty()) {
+            return "The last backup failed";
+        }
+        BackupStatus.Archive archive = backup == null ? null : backup.archive();
+        return archive != null && archive.isBehind() ? "The continuous backup is behind" : null;
+    }
+
+    private static Availability describeMaintenance(ClusterStatus status, String effect) {
+        List<JobStatus> jobs = status.jobs().stream()
+                .filter(AvailabilityClassifier::isUnfinishedBuildOrRebuild)
+                .toList();
+        Optional<JobStatus> pausedJob = jobs.stream()
+                .filter(job -> job.state().equals(JobState.PAUSED.name()))
+                .findFirst();
+        if (pausedJob.isPresent()) {
+            return new Availability(
+                    Level.MAINTENANCE,
+                    isBuild(pausedJob.get()) ? "Build paused" : "Rebuild paused",
+                    effect,
+                    "Run \"rangeview jobs resume " + pausedJob.get().id() + "\".");
+        }
+        return new Availability(
+                Level.MAINTENANCE,
+                jobs.stream().anyMatch(AvailabilityClassifier::isBuild) ? "Building" : "Rebuilding",
+                effect);
     }
 
     /** The status lists one problem for each view that is not ready. */
@@ -142,11 +203,17 @@ final class AvailabilityClassifier {
     }
 
     private static boolean isFillingView(JobStatus job, String viewName) {
-        boolean fillsViews =
-                job.kind().equals(JobKind.BUILD.name()) || job.kind().equals(JobKind.REBUILD.name());
-        return fillsViews
-                && job.state().equals(JobState.RUNNING.name())
+        return isUnfinishedBuildOrRebuild(job)
+                && !job.state().equals(JobState.QUEUED.name())
                 && (job.view() == null || job.view().equals(viewName));
+    }
+
+    private static boolean isUnfinishedBuildOrRebuild(JobStatus job) {
+        return !job.hasEnded() && (isBuild(job) || job.kind().equals(JobKind.REBUILD.name()));
+    }
+
+    private static boolean isBuild(JobStatus job) {
+        return job.kind().equals(JobKind.BUILD.name());
     }
 
     private static Stream<RangeSummary> streamDamagedRanges(ClusterStatus status) {

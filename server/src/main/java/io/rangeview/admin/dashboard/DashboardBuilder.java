@@ -3,14 +3,20 @@ package io.rangeview.admin.dashboard;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.admin.ClusterStatus.ViewSummary;
+import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.metrics.Access;
+import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,6 +34,7 @@ public final class DashboardBuilder {
     private static final long HISTORY_MILLIS = TimeUnit.MINUTES.toMillis(5);
     private static final int MAX_LAG_SERIES = 8;
     private static final int MAX_SENTENCES = 20;
+    private static final long MAX_NEW_NODE_BYTES = 1 << 20;
 
     /** A longer interval is a gap in the history, because nobody was watching. */
     private static final int MAX_REFRESH_INTERVALS_PER_SAMPLE = 5;
@@ -43,6 +50,7 @@ public final class DashboardBuilder {
             ClusterMetadata metadata,
             Map<Long, NodeStatus> statuses,
             ClusterStatus status,
+            UpgradeStatus upgrade,
             long nowMillis,
             long refreshIntervalMillis) {
         long elapsedMillis = nowMillis - previousTimeMillis;
@@ -55,7 +63,7 @@ public final class DashboardBuilder {
                 sample -> sample.timeMillis() < nowMillis - HISTORY_MILLIS || sample.timeMillis() >= nowMillis);
         NodeActivity totalActivity = activities.values().stream().reduce(NodeActivity.NONE, NodeActivity::add);
         if (isContinuous) {
-            history.add(createSample(nowMillis, seconds, totalActivity, status.views()));
+            history.add(createSample(nowMillis, seconds, totalActivity, metadata.schema(), status.views()));
         }
         List<Dashboard.NodeLoad> nodes = status.nodes().stream()
                 .map(node -> describeNode(
@@ -82,6 +90,16 @@ public final class DashboardBuilder {
                 (int) metadata.schema().listNamedTables().stream()
                         .filter(table -> !table.isView())
                         .count(),
+                isNewCluster(status, statuses.values()),
+                status.replication(),
+                status.sites(),
+                Dashboard.Upgrade.fromStatus(upgrade),
+                status.backup(),
+                status.retainedTables(),
+                listChangeStreams(metadata.schema()),
+                statuses.values().stream()
+                        .mapToLong(node -> node.getCounter(Counters.Counter.CHANGE_STREAM_BYTES))
+                        .sum(),
                 nodes,
                 MissingNode.listNodes(metadata, statuses, status, nowMillis),
                 status.views(),
@@ -90,6 +108,22 @@ public final class DashboardBuilder {
                         status.jobs(), job -> listAwaitedNodes(metadata.findJob(job.id()), status), nowMillis),
                 status.partitions(),
                 List.copyOf(history));
+    }
+
+    /** A restart resets the count of writes, so larger stores also show that the cluster is in use. */
+    private static boolean isNewCluster(ClusterStatus status, Collection<NodeStatus> statuses) {
+        boolean hasNoWrites = statuses.stream()
+                .allMatch(node -> node.getLatencies(Access.TABLE_WRITE).countRequests() == 0);
+        boolean isSmall = statuses.stream().allMatch(node -> node.diskBytes() <= MAX_NEW_NODE_BYTES);
+        return isSmall && (hasNoWrites || status.views().isEmpty());
+    }
+
+    private static List<Dashboard.ChangeStream> listChangeStreams(Schema schema) {
+        return schema.listNamedTables().stream()
+                .filter(table -> ChangeStreams.getStreamId(schema, table) != ChangeStreams.NO_STREAM)
+                .map(table ->
+                        new Dashboard.ChangeStream(table.getQualifiedName(), ChangeStreams.getRetentionSeconds(table)))
+                .toList();
     }
 
     private static Dashboard.NodeLoad describeNode(
@@ -134,12 +168,19 @@ public final class DashboardBuilder {
     }
 
     private static Dashboard.Sample createSample(
-            long timeMillis, double seconds, NodeActivity sum, List<ViewSummary> views) {
-        Map<String, Long> lagMillisByView = views.stream()
-                .filter(view -> view.completeReplicaCount() > 0)
-                .sorted(Comparator.comparingLong(ViewSummary::maxLagMillis).reversed())
+            long timeMillis, double seconds, NodeActivity sum, Schema schema, List<ViewSummary> views) {
+        Map<String, Double> lagP99MillisByView = schema.getViews().stream()
+                .flatMap(view -> Stream.ofNullable(
+                                estimateP99Millis(sum.lagsByViewId().getOrDefault(view.id(), LatencyHistogram.EMPTY)))
+                        .map(lagMillis -> Map.entry(view.getQualifiedName(), lagMillis)))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .limit(MAX_LAG_SERIES)
-                .collect(Collectors.toMap(ViewSummary::name, ViewSummary::maxLagMillis));
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        Long lagBoundMillis = views.stream()
+                .filter(view -> view.completeReplicaCount() > 0)
+                .map(ViewSummary::maxLagMillis)
+                .max(Comparator.naturalOrder())
+                .orElse(null);
         return new Dashboard.Sample(
                 timeMillis,
                 sum.writes().countRequests() / seconds,
@@ -147,7 +188,8 @@ public final class DashboardBuilder {
                 sum.refusalCount() / seconds,
                 estimateP99Millis(sum.writes()),
                 estimateP99Millis(sum.reads()),
-                lagMillisByView);
+                lagP99MillisByView,
+                lagBoundMillis);
     }
 
     private static @Nullable Double estimateP99Millis(LatencyHistogram latencies) {

@@ -12,7 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates the time that running jobs still need from their progress in the last two minutes. Not thread-safe. */
+/**
+ * Estimates the time that running jobs still need from their progress in the last two minutes. Not thread-safe.
+ *
+ * <p>A job's progress never falls here. Its reports do, although no work is lost: a resumed rebuild discards them, and a node that has not reported yet adds no units.
+ */
 final class JobEstimator {
     private static final long WINDOW_MILLIS = TimeUnit.MINUTES.toMillis(2);
 
@@ -34,18 +38,25 @@ final class JobEstimator {
         return sortedJobs.stream()
                 .map(job -> new Dashboard.JobEstimate(
                         job,
-                        job.computeCompletedFraction(),
+                        computeCompletedFraction(job),
                         estimateRemainingMillis(job, nowMillis),
                         listAwaitedNodes.apply(job),
                         featuredJobs.contains(job)))
                 .toList();
     }
 
+    private double computeCompletedFraction(JobStatus job) {
+        Deque<Observation> observations = observationsByJobId.get(job.id());
+        return Math.max(
+                job.computeCompletedFraction(),
+                observations == null ? 0 : observations.getLast().completedFraction());
+    }
+
     private @Nullable Long estimateRemainingMillis(JobStatus job, long nowMillis) {
         if (job.hasEnded()) {
             return null;
         }
-        Observation current = new Observation(nowMillis, job.computeCompletedFraction());
+        Observation current = new Observation(nowMillis, computeCompletedFraction(job));
         Deque<Observation> observations = observationsByJobId.computeIfAbsent(
                 job.id(), _ -> new ArrayDeque<>(List.of(new Observation(job.startTimeMillis(), 0))));
         if (!job.state().equals(JobState.RUNNING.name())) {

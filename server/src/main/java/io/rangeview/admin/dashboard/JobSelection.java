@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Chooses the jobs that the status page shows at first. Later jobs never displace the latest full repair, backup,
- * finding of drift or failure. */
+ * finding of drift or failure, or any failed backup. */
 final class JobSelection {
     private static final int MAX_ENDED_OPERATOR_JOBS = 3;
     private static final int MAX_ENDED_AUTOMATIC_JOBS = 1;
@@ -38,6 +38,7 @@ final class JobSelection {
         shownJobs.addAll(findFirst(endedJobs, JobSelection::hasCompletedBackup, 1));
         shownJobs.addAll(findFirst(endedJobs, JobStatus::hasFoundDrift, 1));
         shownJobs.addAll(findFirst(endedJobs, job -> job.state().equals(JobState.FAILED.name()), 1));
+        shownJobs.addAll(findFirst(endedJobs, JobStatus::isFailedBackup, endedJobs.size()));
         return shownJobs;
     }
 

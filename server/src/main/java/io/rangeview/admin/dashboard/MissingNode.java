@@ -51,10 +51,12 @@ public record MissingNode(
         statuses.values().stream()
                 .flatMap(node -> node.nodeFailures().stream())
                 .forEach(failure -> failuresByNodeId.put(failure.nodeId(), failure));
+        boolean hasMajority = 2 * statuses.size() > status.nodes().size()
+                && status.waits().stream().noneMatch(ClusterStatus.Wait::metadata);
         List<MissingNode> nodes = new ArrayList<>();
         for (NodeSummary node : status.nodes()) {
             if (!node.live()) {
-                nodes.add(describeMember(node, failuresByNodeId.get(node.id()), metadata));
+                nodes.add(describeMember(node, failuresByNodeId.get(node.id()), metadata, hasMajority));
             }
         }
         Set<String> knownAddresses =
@@ -72,17 +74,20 @@ public record MissingNode(
     }
 
     private static MissingNode describeMember(
-            NodeSummary node, @Nullable NodeFailure failure, ClusterMetadata metadata) {
+            NodeSummary node, @Nullable NodeFailure failure, ClusterMetadata metadata, boolean hasMajority) {
         return new MissingNode(
                 node.address(),
-                classifyReplacement(node, failure, metadata),
+                classifyReplacement(node, failure, metadata, hasMajority),
                 node.replicaCount(),
                 failure == null ? null : failure.downMillis(),
                 failure == null ? null : failure.remainingTimeoutMillis());
     }
 
     private static Replacement classifyReplacement(
-            NodeSummary node, @Nullable NodeFailure failure, ClusterMetadata metadata) {
+            NodeSummary node, @Nullable NodeFailure failure, ClusterMetadata metadata, boolean hasMajority) {
+        if (failure == null && !hasMajority) {
+            return Replacement.UNDECIDED;
+        }
         if (node.state().equals(MemberState.LEAVING.name())) {
             return Replacement.MOVING;
         }

@@ -174,6 +174,11 @@ public record NodeMetrics(
             return;
         }
         String[] labels = {"view", view.getQualifiedName()};
+        metrics.addHistogram(
+                "view_lag_seconds",
+                "Time from a write's proposal until this node has stored its view rows.",
+                report.lag().total(),
+                labels);
         metrics.addGauge(
                 "view_lag_bound_seconds",
                 "Age of the oldest freshness proof of this node's complete view replicas.",
@@ -236,6 +241,10 @@ public record NodeMetrics(
                 "last_backup_end_timestamp_seconds",
                 "Unix time at which the latest backup completed, or 0.",
                 backup.lastBackupEndTimeMillis() / MILLIS_PER_SECOND);
+        metrics.addGauge(
+                "failed_backups",
+                "Backups that have failed since the last complete one.",
+                backup.failures().size());
         BackupStatus.Archive archive = backup.archive();
         metrics.addGauge(
                 "archive_lag_seconds",

@@ -8,13 +8,16 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.storage.RangeMigration;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Finds what an operator should know about a cluster even though it is healthy. Each hint is one sentence. */
 public final class ClusterHints {
@@ -23,7 +26,7 @@ public final class ClusterHints {
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(14);
     private static final double DISK_WARNING_FRACTION = 0.8;
-    private static final Duration MAX_ARCHIVE_LAG = Duration.ofSeconds(60);
+
     private static final Duration GAP_WARNING_PERIOD = Duration.ofDays(7);
     private static final long MEBIBYTE = 1 << 20;
 
@@ -35,9 +38,9 @@ public final class ClusterHints {
         findRangeCountHint(metadata.identity().rangeCount(), metadata.countActiveMembers(), metadata.replicaLayout())
                 .ifPresent(hints::add);
         hints.addAll(SiteStatus.listHints(metadata));
-        Optional.ofNullable(
-                        BackupStatus.fromMetadata(metadata, now.toEpochMilli()).archive())
-                .ifPresent(archive -> hints.addAll(listArchiveHints(archive, now)));
+        BackupStatus backup = BackupStatus.fromMetadata(metadata, now.toEpochMilli());
+        findFailedBackupHint(backup.failures()).ifPresent(hints::add);
+        Optional.ofNullable(backup.archive()).ifPresent(archive -> hints.addAll(listArchiveHints(archive, now)));
         List<String> versions = statuses.values().stream()
                 .map(status -> status.process().version())
                 .distinct()
@@ -50,6 +53,7 @@ public final class ClusterHints {
         if (upgrade.state() != UpgradeStatus.State.FINALIZED) {
             hints.add(upgrade.describeState());
         }
+        findMigrationHint(statuses.values()).ifPresent(hints::add);
         for (Member member : metadata.members()) {
             NodeStatus status = statuses.get(member.getId());
             if (status != null) {
@@ -90,9 +94,35 @@ public final class ClusterHints {
         return hints;
     }
 
+    private static Optional<String> findFailedBackupHint(List<BackupStatus.Failure> failures) {
+        if (failures.isEmpty()) {
+            return Optional.empty();
+        }
+        BackupStatus.Failure latest = failures.getLast();
+        return Optional.of("backup " + latest.jobId() + " to " + latest.location() + " failed"
+                + (failures.size() == 1 ? "" : ", like the " + (failures.size() - 1) + " before it") + ": "
+                + latest.cause());
+    }
+
+    private static Optional<String> findMigrationHint(Collection<NodeStatus> statuses) {
+        List<RangeMigration> migrations = statuses.stream()
+                .flatMap(status -> Stream.ofNullable(status.process().migration()))
+                .toList();
+        if (migrations.isEmpty()) {
+            return Optional.empty();
+        }
+        long waitingCount =
+                migrations.stream().filter(RangeMigration::isWaitingForSpace).count();
+        return Optional.of("on " + migrations.size() + " of " + statuses.size()
+                + " nodes, large base ranges are moving to files of their own: "
+                + migrations.stream().mapToInt(RangeMigration::movedRangeCount).sum() + " done, up to "
+                + migrations.stream().mapToInt(RangeMigration::sharedRangeCount).sum() + " left"
+                + (waitingCount == 0 ? "" : "; on " + waitingCount + " of them, that waits for free disk space"));
+    }
+
     private static List<String> listArchiveHints(BackupStatus.Archive archive, Instant now) {
         List<String> hints = new ArrayList<>();
-        if (archive.problem() != null || archive.lagMillis() > MAX_ARCHIVE_LAG.toMillis()) {
+        if (archive.isBehind()) {
             hints.add("the archive is " + TimeUnit.MILLISECONDS.toSeconds(archive.lagMillis()) + " s behind: "
                     + requireNonNullElse(
                             archive.problem(),

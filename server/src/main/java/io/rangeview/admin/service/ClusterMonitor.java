@@ -85,7 +85,13 @@ final class ClusterMonitor implements ViewStatusSource {
                 .map(ClusterMonitor::convertView)
                 .sorted(Comparator.comparing(ViewStatus::keyspace).thenComparing(ViewStatus::name))
                 .toList();
-        return builder.buildDashboard(metadata, statuses, status, timeMillis, intervalMillis);
+        return builder.buildDashboard(
+                metadata,
+                statuses,
+                status,
+                UpgradeOperations.buildStatus(metadata, statuses),
+                timeMillis,
+                intervalMillis);
     }
 
     /** A keyspace name has no dot. */

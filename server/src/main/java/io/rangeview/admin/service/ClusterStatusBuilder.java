@@ -16,10 +16,12 @@ import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.Planner;
+import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.DiskStallDetector;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.space.DiskLevel;
 import java.time.Duration;
@@ -187,7 +189,9 @@ final class ClusterStatusBuilder {
                 (int) leaderCount,
                 status == null ? 0 : status.diskBytes(),
                 status == null ? 0 : status.freeDiskBytes(),
-                status == null ? null : status.process().version());
+                status == null ? 0 : status.process().disk().totalBytes(),
+                status == null ? null : status.process().version(),
+                status == null ? null : status.process().migration());
     }
 
     private RangeSummary summarizeRange(int range) {
@@ -234,6 +238,7 @@ final class ClusterStatusBuilder {
         Set<Long> completeNodeIds = new HashSet<>();
         Set<String> omittedRows = new TreeSet<>();
         long maxLagMillis = 0;
+        LatencyHistogram recentLags = LatencyHistogram.EMPTY;
         for (Member member : metadata.members()) {
             NodeStatus status = statuses.get(member.getId());
             NodeStatus.View report = status == null ? null : status.findView(view.id());
@@ -241,6 +246,7 @@ final class ClusterStatusBuilder {
                 report.readableRanges().forEach(range -> freshReplicas.add(new ReplicaKey(member.getId(), range)));
                 omittedRows.addAll(report.omittedRows());
                 maxLagMillis = Math.max(maxLagMillis, report.oldestProofAgeMillis());
+                recentLags = recentLags.add(report.lag().recent());
                 if (report.finishedTaskCount() == report.taskCount()) {
                     completeNodeIds.add(member.getId());
                 }
@@ -261,6 +267,7 @@ final class ClusterStatusBuilder {
         }
         return new ViewSummary(
                 view.getQualifiedName(),
+                view.isIndex(),
                 classifyView(
                         view,
                         readableRanges.cardinality() < metadata.identity().rangeCount() || !omittedRows.isEmpty(),
@@ -269,6 +276,8 @@ final class ClusterStatusBuilder {
                 completeCount,
                 freshCount,
                 maxLagMillis,
+                Schema.getMaxStalenessMillis(view),
+                ClusterStatus.MeasuredLag.fromHistogram(recentLags),
                 List.copyOf(omittedRows));
     }
 

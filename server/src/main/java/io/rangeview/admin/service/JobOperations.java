@@ -83,7 +83,7 @@ final class JobOperations {
         return new JobStatus(
                 job.id(),
                 job.getKind().name(),
-                getViewName(metadata, specification.viewId()),
+                getViewName(metadata, specification),
                 specification.firstRange(),
                 specification.lastRange(),
                 specification.isDryRun(),
@@ -112,12 +112,18 @@ final class JobOperations {
                 backup == null ? null : backup.backupName());
     }
 
-    private static @Nullable String getViewName(ClusterMetadata metadata, int viewId) {
+    private static @Nullable String getViewName(ClusterMetadata metadata, JobSpecification specification) {
+        int viewId = specification.viewId();
         if (viewId == JobSpecification.ALL_VIEWS) {
             return null;
         }
         Table view = metadata.schema().findTable(viewId);
-        return view == null ? "dropped view " + viewId : view.getQualifiedName();
+        if (view != null) {
+            return view.getQualifiedName();
+        }
+        // Releases up to 0.3.0 recorded no name.
+        return Objects.requireNonNullElse(specification.droppedViewName(), "view " + viewId)
+                + " (dropped or truncated)";
     }
 
     private static int findViewId(ClusterMetadata metadata, String qualifiedName) {

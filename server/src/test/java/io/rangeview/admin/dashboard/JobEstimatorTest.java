@@ -24,7 +24,19 @@ class JobEstimatorTest {
         assertThat(estimateRemainingMillis("RUNNING", 60, 62_000)).isEqualTo(8_000);
     }
 
+    @Test
+    void keepsTheProgressWhileAResumedJobHasNoReports() {
+        estimateJob("PAUSED", 15, 10_000);
+
+        assertThat(estimateJob("RUNNING", 0, 11_000).completedFraction()).isEqualTo(0.15);
+        assertThat(estimateJob("RUNNING", 20, 12_000).completedFraction()).isEqualTo(0.2);
+    }
+
     private Long estimateRemainingMillis(String state, long percentage, long nowMillis) {
+        return estimateJob(state, percentage, nowMillis).remainingMillis();
+    }
+
+    private Dashboard.JobEstimate estimateJob(String state, long percentage, long nowMillis) {
         JobStatus job = new JobStatus(
                 1,
                 "BUILD",
@@ -49,9 +61,6 @@ class JobEstimatorTest {
                 false,
                 null,
                 null);
-        return estimator
-                .estimateJobs(List.of(job), _ -> List.of(), nowMillis)
-                .getFirst()
-                .remainingMillis();
+        return estimator.estimateJobs(List.of(job), _ -> List.of(), nowMillis).getFirst();
     }
 }

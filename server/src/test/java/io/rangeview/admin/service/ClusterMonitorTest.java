@@ -108,8 +108,10 @@ class ClusterMonitorTest {
 
         node.statuses.remove(2L);
         Availability outage = refreshAfter(1000).availability();
+        assertThat(outage.nextStep()).startsWith("Start 127.0.0.2 and 127.0.0.3.");
         assertThat(outage.level()).isEqualTo(Level.OUTAGE);
-        assertThat(outage.effect()).contains("fail in 2 of 2 ranges", "may be the one that is cut off");
+        assertThat(outage.effect())
+                .contains("fail in 2 of 2 ranges", "refused after 8 s", "may be the one that is cut off");
     }
 
     @Test

@@ -28,8 +28,8 @@ class ClusterStatusBuilderTest {
         ClusterStatus status = buildStatus();
         assertThat(status.healthy()).isTrue();
         assertThat(status.views())
-                .containsExactly(
-                        new ClusterStatus.ViewSummary("ks.by_driver", ViewState.READY, 6, 6, 6, 30, List.of()));
+                .containsExactly(new ClusterStatus.ViewSummary(
+                        "ks.by_driver", false, ViewState.READY, 6, 6, 6, 30, 8000, null, List.of()));
         assertThat(status.nodes())
                 .extracting(ClusterStatus.NodeSummary::leaderCount)
                 .containsExactly(2, 0, 0);

@@ -21,6 +21,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.RangeMigration;
 import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -190,7 +191,8 @@ final class LargeCluster {
                 1L << 41,
                 NodeStatus.ClockState.EXACT,
                 true,
-                new NodeStatus.ProcessState("1.2.3", 0, 0, 0),
+                new NodeStatus.ProcessState("1.2.3", 0, 0, 0)
+                        .withMigration(nodeId == 1 ? new RangeMigration(true, 3, 38) : null),
                 nodeId == 1 ? List.of(new NodeFailure(DOWN_NODE_ID, 60_000, 240_000L)) : List.of(),
                 false,
                 Map.of());

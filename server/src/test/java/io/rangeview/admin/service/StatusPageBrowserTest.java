@@ -1,11 +1,14 @@
 package io.rangeview.admin.service;
 
+import static io.rangeview.testing.Browser.DESKTOP_WIDTH;
+import static io.rangeview.testing.Browser.PHONE_WIDTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.schema.Schema;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
+import io.rangeview.testing.Browser;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,18 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /** Operates the status page of a {@link FakeNode} in a {@link Browser}. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StatusPageBrowserTest {
-    private static final int DESKTOP_WIDTH = 1200;
-    private static final int PHONE_WIDTH = 390;
-    private static final String CLIPPED_TEXTS = """
-            [...document.querySelectorAll('body, section, td, td *, pre, #banner *')]
-              .filter((element) => element.getBoundingClientRect().right > innerWidth
-                  || (element.clientWidth > 0 && element.scrollWidth > element.clientWidth))
-              .map((element) => element.textContent)""";
 
     private Browser browser;
     private AdminServer server;
@@ -66,7 +63,7 @@ class StatusPageBrowserTest {
                 .contains("down 167,936", "building 12,582,912", "degraded", "10,000,000", "3.0 GiB")
                 .contains("8%, waits for 127.0.0.9 (down)", "fixed drift in 1 range, 2 segments; rebuilt 40 rows")
                 .contains("automatic repair 6", "only ranges 5-4095", "only range 4095")
-                .contains("repair 7 (dry run)", "found drift in 0 ranges, 1 segment")
+                .contains("repair 7 (dry run)", "found drift in 1 segment; run a repair")
                 .contains("backup 10", "failed", "cannot write " + LargeCluster.HOSTILE_NAME)
                 .contains("ks." + LargeCluster.HOSTILE_NAME)
                 .doesNotContain("automatic repair 5", "no full repair has completed");
@@ -76,7 +73,21 @@ class StatusPageBrowserTest {
         browser.findElement("#job-toggle").click();
 
         browser.waitForText("automatic repair 5");
-        assertThat(browser.evaluateExpression(CLIPPED_TEXTS)).isEqualTo(List.of());
+        assertThat(browser.listClippedTexts()).isEmpty();
+    }
+
+    @Test
+    void showsTheDetailsOfATileAndACellWithoutAPointer() throws IOException {
+        browser.openPage("http://" + startServer(LargeCluster.createNode(), null), PHONE_WIDTH);
+        browser.waitForText(
+                "On 1 of 299 nodes, large base ranges are moving to files of their own: 3 done, up to 38 left");
+
+        browser.evaluateExpression("document.querySelector('.tile').focus()");
+        browser.waitForText("3 of 41 ranges migrated, waits for disk space");
+        assertThat(browser.isInViewport("#node-detail")).isTrue();
+
+        browser.findElement("#grid").sendKeys(Keys.ARROW_RIGHT, Keys.ARROW_UP, Keys.ARROW_UP);
+        browser.waitForText("Base ranges 64-127, view ranges 128-191: 12,288 fresh");
     }
 
     @Test
@@ -116,7 +127,7 @@ class StatusPageBrowserTest {
         browser.openPage("https://admin:" + password + "@" + host, PHONE_WIDTH);
         assertThat(browser.waitForText("Healthy"))
                 .contains("rangeview shell --host 127.0.0.1 --port 9042 --cluster-directory", "CREATE TABLE");
-        assertThat(browser.evaluateExpression(CLIPPED_TEXTS)).isEqualTo(List.of());
+        assertThat(browser.listClippedTexts()).isEmpty();
 
         node.resumption = new CompletableFuture<>();
         assertThat(browser.waitForText("No current status"))

@@ -2,19 +2,15 @@ package io.rangeview.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rangeview.backup.format.BackupException;
-import java.io.BufferedReader;
-import java.io.IOException;
+import io.rangeview.testing.S3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,10 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs against {@code rclone serve s3}, which checks signatures. It is skipped unless rclone 1.65 or later is on the path. */
 class S3StoreTest {
-    private static final String SERVER_ADDRESS = "127.0.14.200";
-    private static final String SECRET_KEY = "test-secret-key";
     private static final String LOCATION = "s3://bucket/week 1";
     /** More than one page of a listing. */
     private static final int LISTED_FILE_COUNT = 1100;
@@ -33,47 +26,23 @@ class S3StoreTest {
     @TempDir
     static Path directory;
 
-    private static Process server;
+    private static S3Server server;
     private static Map<String, String> environment;
 
     @BeforeAll
     static void startServer() throws Exception {
-        assumeTrue(isServerInstalled(), "rclone serve s3 is not installed");
         Path listedDirectory = Files.createDirectories(directory.resolve("bucket/week 1/data/1"));
         for (int index = 0; index < LISTED_FILE_COUNT; index++) {
             Files.write(listedDirectory.resolve("file" + index), new byte[7]);
         }
-        server = new ProcessBuilder(
-                        "rclone",
-                        "serve",
-                        "s3",
-                        "--config=",
-                        "--addr=" + SERVER_ADDRESS + ":0",
-                        "--auth-key=test-key," + SECRET_KEY,
-                        directory.toString())
-                .start();
-        BufferedReader log = server.errorReader();
-        Pattern endpointPattern = Pattern.compile("http://" + Pattern.quote(SERVER_ADDRESS) + ":\\d+");
-        String endpoint = log.lines()
-                .flatMap(line -> endpointPattern.matcher(line).results())
-                .map(MatchResult::group)
-                .findFirst()
-                .orElseThrow();
-        environment = Map.of(
-                "AWS_ENDPOINT_URL",
-                endpoint,
-                "AWS_REGION",
-                "test",
-                "AWS_ACCESS_KEY_ID",
-                "test-key",
-                "AWS_SECRET_ACCESS_KEY",
-                SECRET_KEY);
+        server = new S3Server(directory);
+        environment = server.getEnvironment();
     }
 
     @AfterAll
-    static void stopServer() throws InterruptedException {
+    static void stopServer() {
         if (server != null) {
-            server.destroyForcibly().waitFor();
+            server.close();
         }
     }
 
@@ -164,16 +133,5 @@ class S3StoreTest {
 
     private static BackupException getFailure(CompletableFuture<?> future) {
         return BackupException.fromFailure(catchThrowable(future::join));
-    }
-
-    private static boolean isServerInstalled() {
-        try (BufferedReader help = new ProcessBuilder("rclone", "serve", "s3", "--help")
-                .redirectErrorStream(true)
-                .start()
-                .inputReader()) {
-            return help.lines().anyMatch(line -> line.contains("--auth-key"));
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

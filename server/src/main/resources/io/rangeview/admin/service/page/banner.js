@@ -6,11 +6,24 @@ import {formatDuration, formatNames, formatQuantity, formatTime} from './format.
 const COLOUR_CLASSES_BY_LEVEL = {HEALTHY: 'fresh', MAINTENANCE: 'building', DEGRADED: 'stale', OUTAGE: 'down'};
 const MAX_NODE_NOTICES = 5;
 const MAX_NODE_LINKS = 6;
+const MAX_PROBLEM_NOTICES = 3;
+const OTHER_NODES_LABEL = 'This page on other nodes:';
 
 export function renderAvailability(dashboard) {
-  const {level, headline, effect} = dashboard.availability;
+  const {level, headline, effect, next_step: nextStep} = dashboard.availability;
   renderBanner(dashboard, COLOUR_CLASSES_BY_LEVEL[level] ?? 'neutral', headline, effect);
-  renderNodeLinks(level === 'OUTAGE' ? dashboard.nodes : []);
+  setText('next-step', nextStep ?? '');
+  const nodes = level === 'OUTAGE' ? dashboard.nodes : [];
+  renderNodeLinks(
+    'other-nodes',
+    OTHER_NODES_LABEL,
+    nodes.filter((node) => node.summary.live),
+  );
+  renderNodeLinks(
+    'down-nodes',
+    'If only this node is cut off, the others still serve this page:',
+    nodes.filter((node) => !node.summary.live),
+  );
   renderDetails(listNotices(dashboard), dashboard.problems);
 }
 
@@ -23,7 +36,8 @@ export function renderConnectionFailure(dashboard, cause) {
     'No current status',
     `Node ${location.host} ${cause}. The rest of the cluster may be working.${age}`,
   );
-  renderNodeLinks(dashboard?.nodes ?? []);
+  setText('next-step', '');
+  renderNodeLinks('other-nodes', OTHER_NODES_LABEL, dashboard?.nodes ?? []);
   renderDetails([], []);
 }
 
@@ -43,7 +57,7 @@ function renderDetails(notices, problems) {
 }
 
 /** Takes nodes from every rack, live ones first, so that some links survive the failure of one. */
-function renderNodeLinks(nodes) {
+function renderNodeLinks(elementId, label, nodes) {
   const otherNodes = nodes.filter((node) => formatAdminHost(node) !== location.host);
   otherNodes.sort((first, second) => second.summary.live - first.summary.live);
   const racks = [...Map.groupBy(otherNodes, (node) => node.summary.rack).values()];
@@ -51,8 +65,8 @@ function renderNodeLinks(nodes) {
     .flatMap((members) => members.slice(0, Math.ceil(MAX_NODE_LINKS / racks.length)))
     .slice(0, MAX_NODE_LINKS)
     .map(createNodeLink);
-  replaceContent(getElement('other-nodes'), 'This page on other nodes:', ...links);
-  getElement('other-nodes').hidden = links.length === 0;
+  replaceContent(getElement(elementId), label, ...links);
+  getElement(elementId).hidden = links.length === 0;
 }
 
 function createNodeLink(node) {
@@ -65,7 +79,14 @@ function formatAdminHost({host, summary}) {
   return `${host.includes(':') ? `[${host}]` : host}:${summary.admin_port}`;
 }
 
-function listNotices({missing_nodes: missingNodes, moving_range_count: movingRangeCount, hints}) {
+function listNotices(dashboard) {
+  const {availability, moving_range_count: movingRangeCount, hints, problems} = dashboard;
+  // In an outage, what will happen to a node's replicas would distract from the next step.
+  const missingNodes =
+    availability.level === 'OUTAGE' && availability.next_step !== null ? [] : dashboard.missing_nodes;
+  const lacksCause =
+    ['DEGRADED', 'OUTAGE'].includes(availability.level) && dashboard.nodes.every((node) => node.summary.live);
+  const causes = lacksCause ? problems.slice(0, MAX_PROBLEM_NOTICES) : [];
   const notices = missingNodes.slice(0, MAX_NODE_NOTICES).map(describeMissingNode);
   const otherAddresses = missingNodes.slice(MAX_NODE_NOTICES).map((node) => node.address);
   if (otherAddresses.length > 0) {
@@ -74,7 +95,7 @@ function listNotices({missing_nodes: missingNodes, moving_range_count: movingRan
   if (movingRangeCount > 0) {
     notices.push(`Replicas of ${formatQuantity(movingRangeCount, 'range')} are being copied to other nodes.`);
   }
-  return [...notices, ...hints.map((hint) => `${hint[0].toUpperCase()}${hint.slice(1)}.`)];
+  return [...notices, ...[...causes, ...hints].map((text) => `${text[0].toUpperCase()}${text.slice(1)}.`)];
 }
 
 function describeMissingNode(node) {

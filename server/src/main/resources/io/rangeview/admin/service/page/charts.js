@@ -12,52 +12,55 @@ const MINUTE_MILLIS = 60_000;
 const MAX_LAG_SERIES = 8;
 const MAX_REFRESH_INTERVALS_PER_LINE = 6;
 
-/** Proofs arrive twice a second, so a healthy lag bound is a sawtooth, which must not fill the chart. */
-const MIN_LAG_AXIS_MILLIS = 2000;
+const MIN_RATE_LIMIT = 10;
+const MIN_TIME_EXPONENT = -1;
 
 export function renderCharts(dashboard) {
-  renderChart(getElement('throughput-chart'), dashboard, {minLimit: 10, formatValue: formatRate}, [
+  renderChart(getElement('throughput-chart'), dashboard, createRateAxis, [
     {label: 'writes', colourClass: 'series-0', getValue: (sample) => sample.writes_per_second},
     {label: 'reads', colourClass: 'series-1', getValue: (sample) => sample.reads_per_second},
     {label: 'refused', colourClass: 'down', getValue: (sample) => sample.refusals_per_second},
   ]);
-  renderChart(getElement('latency-chart'), dashboard, {minLimit: 10, formatValue: formatMillis}, [
+  renderChart(getElement('latency-chart'), dashboard, createTimeAxis, [
     {label: 'writes', colourClass: 'series-0', getValue: (sample) => sample.write_p99_millis},
     {label: 'reads', colourClass: 'series-1', getValue: (sample) => sample.read_p99_millis},
   ]);
-  const lagAxis = {minLimit: MIN_LAG_AXIS_MILLIS, formatValue: formatMillis};
-  renderChart(getElement('lag-chart'), dashboard, lagAxis, listLagSeries(dashboard));
+  renderChart(getElement('lag-chart'), dashboard, createTimeAxis, [
+    ...listLagSeries(dashboard),
+    {label: 'upper bound', colourClass: 'neutral dashed', getValue: (sample) => sample.lag_bound_millis},
+  ]);
 }
 
 /** A sample holds only the views with the highest lag, so more views share one line. */
-function listLagSeries({views}) {
+function listLagSeries({views, history}) {
   if (views.length > MAX_LAG_SERIES) {
     const getValue = (sample) => {
-      const lags = Object.values(sample.lag_millis_by_view);
+      const lags = Object.values(sample.lag_p99_millis_by_view);
       return lags.length === 0 ? null : Math.max(...lags);
     };
     return [{label: `highest of ${views.length} views`, colourClass: 'series-0', getValue}];
   }
-  return views.map(({name}, index) => ({
-    label: name,
-    colourClass: `series-${index}`,
-    getValue: (sample) => sample.lag_millis_by_view[name] ?? null,
-  }));
+  return views
+    .map(({name}, index) => ({
+      label: name,
+      colourClass: `series-${index}`,
+      getValue: (sample) => sample.lag_p99_millis_by_view[name] ?? null,
+    }))
+    .filter((series) => history.some((sample) => series.getValue(sample) !== null));
 }
 
-function renderChart(section, dashboard, {minLimit, formatValue}, seriesList) {
+function renderChart(section, dashboard, createAxis, seriesList) {
   const {history, time_millis: nowMillis} = dashboard;
   const width = section.offsetWidth - SECTION_PADDING;
   const historyMillis = nowMillis - (history[0]?.time_millis ?? nowMillis);
   const spanMillis = Math.max(1, Math.ceil(historyMillis / MINUTE_MILLIS)) * MINUTE_MILLIS;
-  const maxValue = roundUpAxisLimit(
-    Math.max(minLimit, ...seriesList.flatMap((series) => history.map(series.getValue))),
-  );
+  const values = seriesList.flatMap((series) => history.map(series.getValue)).filter((value) => value !== null);
+  const {ticks, computeFraction, formatValue} = createAxis(values);
   const getX = (timeMillis) => width - 1 - ((width - 1 - PLOT_LEFT) * (nowMillis - timeMillis)) / spanMillis;
-  const getY = (value) => PLOT_BOTTOM - ((PLOT_BOTTOM - PLOT_TOP) * value) / maxValue;
+  const getY = (value) => PLOT_BOTTOM - (PLOT_BOTTOM - PLOT_TOP) * computeFraction(value);
 
   const chart = createSvgElement('svg', {class: 'chart', 'aria-hidden': true});
-  for (const value of [0, maxValue / 2, maxValue]) {
+  for (const value of ticks) {
     const y = Math.round(getY(value)) + 0.5;
     chart.append(
       createSvgElement('line', {x1: PLOT_LEFT, x2: width, y1: y, y2: y}),
@@ -93,6 +96,23 @@ function tracePath(dashboard, series, getX, getY) {
     }
   }
   return path;
+}
+
+function createRateAxis(values) {
+  const limit = roundUpAxisLimit(Math.max(MIN_RATE_LIMIT, ...values));
+  return {ticks: [0, limit / 2, limit], computeFraction: (value) => value / limit, formatValue: formatRate};
+}
+
+/** The axis is logarithmic, so that normal times stay readable beside a spike. It covers at least 1 to 10 ms. */
+function createTimeAxis(values) {
+  const computeExponent = (millis) => Math.max(MIN_TIME_EXPONENT, Math.log10(millis));
+  const minExponent = Math.floor(computeExponent(Math.min(1, ...values)));
+  const decadeCount = Math.ceil(computeExponent(Math.max(10, ...values))) - minExponent;
+  return {
+    ticks: Array.from({length: decadeCount + 1}, (_, index) => 10 ** (minExponent + index)),
+    computeFraction: (millis) => (computeExponent(millis) - minExponent) / decadeCount,
+    formatValue: formatMillis,
+  };
 }
 
 function roundUpAxisLimit(value) {

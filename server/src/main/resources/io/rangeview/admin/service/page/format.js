@@ -7,6 +7,7 @@ const TIME_FORMAT = new Intl.DateTimeFormat('en', {
   second: '2-digit',
   hourCycle: 'h23',
 });
+const MINUTE_MILLIS = 60_000;
 const MAX_LISTED_NAMES = 3;
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
 
@@ -39,12 +40,22 @@ export function formatDuration(millis) {
     return `${Math.floor(minutes / (24 * 60))} days`;
   }
   if (minutes >= 60) {
-    return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+    return minutes % 60 === 0 ? `${minutes / 60} h` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
   }
   if (minutes > 0) {
     return seconds % 60 === 0 ? `${minutes} min` : `${minutes} min ${seconds % 60} s`;
   }
   return `${seconds} s`;
+}
+
+/** Rounds down to minutes, so that the text does not change with each refresh. */
+export function formatAge(ageMillis) {
+  const minutes = Math.floor(Math.max(0, ageMillis) / MINUTE_MILLIS);
+  return minutes === 0 ? 'just now' : `${formatDuration(minutes * MINUTE_MILLIS)} ago`;
+}
+
+export function formatPercentage(fraction) {
+  return `${Math.floor(100 * fraction)}%`;
 }
 
 /** In the browser's time zone. */

@@ -8,18 +8,27 @@ const STATES = ['DOWN', 'STALE', 'BUILDING', 'CATCHING_UP'];
 
 /** One replica among thousands must still be visible. */
 const MIN_BAND_FRACTION = 0.1;
-const HINT = 'A cell shows the states of its replicas. Point at or tap one for the counts.';
+const HINT = 'A cell shows the states of its replicas. Point at or tap one for the counts, or use the arrow keys.';
+const STEPS_BY_KEY = {ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1]};
 
 export class GridPanel {
   #canvas = getElement('grid');
   #grid;
-  #pointer;
+  #selectedCell;
 
   constructor() {
     for (const eventType of ['pointermove', 'click']) {
-      this.#canvas.addEventListener(eventType, (event) => this.#setPointer({x: event.offsetX, y: event.offsetY}));
+      this.#canvas.addEventListener(eventType, (event) => this.#selectPointedCell(event));
     }
-    this.#canvas.addEventListener('pointerleave', () => this.#setPointer(undefined));
+    this.#canvas.addEventListener('focus', () => this.#selectCell(this.#selectedCell ?? {column: 0, row: 0}));
+    this.#canvas.addEventListener('keydown', (event) => this.#moveSelection(event));
+    for (const eventType of ['pointerleave', 'blur']) {
+      this.#canvas.addEventListener(eventType, () => {
+        if (document.activeElement !== this.#canvas) {
+          this.#selectCell(undefined);
+        }
+      });
+    }
   }
 
   /** `viewName` is undefined if there is no view. */
@@ -33,12 +42,29 @@ export class GridPanel {
     replaceContent(getElement('grid-legend'), ...this.#createLegend());
     this.#canvas.ariaLabel = `Segment replicas: ${getElement('grid-legend').textContent}`;
     this.#drawCells();
-    this.#describePointedCell();
+    this.#describeSelectedCell();
   }
 
-  #setPointer(pointer) {
-    this.#pointer = pointer;
-    this.#describePointedCell();
+  #selectPointedCell({offsetX, offsetY}) {
+    this.#selectCell({
+      column: Math.floor((this.#grid.size * offsetX) / this.#canvas.clientWidth),
+      row: Math.floor(this.#grid.size * (1 - offsetY / this.#canvas.clientHeight)),
+    });
+  }
+
+  #moveSelection(event) {
+    const step = STEPS_BY_KEY[event.key];
+    if (step !== undefined && this.#selectedCell !== undefined) {
+      event.preventDefault();
+      this.#selectCell({column: this.#selectedCell.column + step[0], row: this.#selectedCell.row + step[1]});
+    }
+  }
+
+  #selectCell(cell) {
+    const clampIndex = (index) => Math.max(0, Math.min(this.#grid.size - 1, index));
+    this.#selectedCell = cell && {column: clampIndex(cell.column), row: clampIndex(cell.row)};
+    this.#drawCells();
+    this.#describeSelectedCell();
   }
 
   #createLegend() {
@@ -81,19 +107,23 @@ export class GridPanel {
           context.globalAlpha = band.state === 'FRESH' ? 0.4 : 1;
           context.fillRect(left, y, width, bandHeight);
         }
+        if (row === this.#selectedCell?.row && column === this.#selectedCell.column) {
+          context.globalAlpha = 1;
+          context.strokeStyle = style.color;
+          context.lineWidth = gap;
+          context.strokeRect(left + gap / 2, top + gap / 2, width - gap, height - gap);
+        }
       }
     }
   }
 
-  #describePointedCell() {
+  #describeSelectedCell() {
     const grid = this.#grid;
-    if (grid === undefined || grid.size === 0 || this.#pointer === undefined) {
+    if (grid === undefined || grid.size === 0 || this.#selectedCell === undefined) {
       getElement('grid-detail').textContent = grid === undefined ? 'The cluster has no view.' : HINT;
       return;
     }
-    const getIndex = (fraction) => Math.max(0, Math.min(grid.size - 1, Math.floor(fraction * grid.size)));
-    const column = getIndex(this.#pointer.x / this.#canvas.clientWidth);
-    const row = getIndex(1 - this.#pointer.y / this.#canvas.clientHeight);
+    const {column, row} = this.#selectedCell;
     const counts = computeBands(grid, row, column).map(
       (band) => `${formatCount(band.count)} ${formatConstant(band.state)}`,
     );

@@ -2,17 +2,17 @@
 
 import {createElement, createTable, getElement, replaceContent, setText} from './dom.js';
 import {
+  formatAge,
   formatBytes,
   formatConstant,
   formatCount,
   formatDuration,
   formatNames,
+  formatPercentage,
   formatQuantity,
   formatTime,
 } from './format.js';
 import {createBadge, getColourClass} from './tables.js';
-
-const MINUTE_MILLIS = 60_000;
 
 export class JobPanel {
   #dashboard;
@@ -38,7 +38,7 @@ export class JobPanel {
       {title: 'Job', className: 'wrapped', getContent: ({status}) => describeJob(status)},
       {title: 'State', getContent: ({status}) => createBadge(status.state)},
       {title: 'Covers', className: 'wrapped', getContent: ({status}) => describeScope(status, rangeCount)},
-      {title: 'Result', className: 'wrapped', getContent: createResult},
+      {title: 'Result', className: 'wrapped', getContent: (job) => createResult(job, jobs)},
       {title: 'Submitted', className: 'number', getContent: ({status}) => formatTime(status.start_time_millis)},
       {title: 'End', className: 'number', getContent: (job) => describeEnd(job, nowMillis)},
     ];
@@ -53,11 +53,7 @@ function describeJob(status) {
 
 function describeScope(status, clusterRangeCount) {
   if (status.location !== null) {
-    return createElement(
-      'bdi',
-      '',
-      status.backup === null ? status.location : `${status.backup} in ${status.location}`,
-    );
+    return createElement('bdi', '', status.backup ? `${status.backup} in ${status.location}` : status.location);
   }
   const viewName = createElement('bdi', '', status.view ?? 'all views');
   return createElement('span', '', viewName, `, ${describeRanges(status, clusterRangeCount)}`);
@@ -73,15 +69,21 @@ function describeRanges({first_range: first, last_range: last, range_count: coun
   return count === last - first + 1 ? `only ranges ${first}-${last}` : `only ${formatCount(count)} ranges`;
 }
 
-function createResult(job) {
+function createResult(job, jobs) {
   const {status} = job;
   if (status.failure !== null) {
     return status.failure;
   }
   if (status.state === 'DONE') {
-    return status.kind === 'REPAIR' ? createRepairResult(status) : describeWork(status);
+    return status.kind === 'REPAIR' ? createRepairResult(status, jobs) : describeWork(status);
   }
-  const percentage = `${Math.floor(100 * job.completed_fraction)}%`;
+  if (status.kind === 'ARCHIVE') {
+    return `archived ${formatBytes(status.scanned_bytes)}`;
+  }
+  if (status.state === 'CANCELLED') {
+    return '–';
+  }
+  const percentage = formatPercentage(job.completed_fraction);
   const fill = createElement('span', '');
   fill.style.width = percentage;
   const bar = createElement('span', `bar ${getColourClass(status.state)}`, fill);
@@ -104,27 +106,43 @@ function describeWait({status, awaited_nodes: awaitedNodes}) {
 }
 
 /** The counts of a dry run include drift that the cluster has fixed by itself. */
-function createRepairResult(status) {
-  const baseRangeCount = status.drifted_base_ranges.length;
-  if (baseRangeCount + status.drifted_segments === 0) {
+function createRepairResult(status, jobs) {
+  const extent = [
+    [status.drifted_base_ranges.length, 'range'],
+    [status.drifted_segments, 'segment'],
+  ]
+    .filter(([count]) => count > 0)
+    .map(([count, noun]) => formatQuantity(count, noun))
+    .join(', ');
+  if (extent === '') {
     return 'no drift';
   }
-  const extent = `${formatQuantity(baseRangeCount, 'range')}, ${formatQuantity(status.drifted_segments, 'segment')}`;
-  return status.dry_run
-    ? createElement('span', '', createElement('span', 'badge down', 'found drift'), ` in ${extent}; run a repair`)
-    : createElement(
-        'span',
-        '',
-        createElement('span', 'badge stale', 'fixed drift'),
-        ` in ${extent}; rebuilt ${formatQuantity(status.rebuilt_rows, 'row')}`,
-      );
+  const createOutcome = (colourClass, label, consequence) =>
+    createElement('span', '', createElement('span', `badge ${colourClass}`, label), ` in ${extent}; ${consequence}`);
+  if (!status.dry_run) {
+    return createOutcome('stale', 'fixed drift', `rebuilt ${formatQuantity(status.rebuilt_rows, 'row')}`);
+  }
+  const repair = jobs.findLast((job) => coversDryRun(job.status, status));
+  return repair === undefined
+    ? createOutcome('down', 'found drift', 'run a repair')
+    : createOutcome('neutral', 'found drift', `fixed by repair ${repair.status.id}`);
+}
+
+function coversDryRun(job, dryRun) {
+  return (
+    job.kind === 'REPAIR' &&
+    job.state === 'DONE' &&
+    !job.dry_run &&
+    job.id > dryRun.id &&
+    [null, dryRun.view].includes(job.view) &&
+    job.first_range <= dryRun.first_range &&
+    job.last_range >= dryRun.last_range
+  );
 }
 
 function describeEnd({status, remaining_millis: remainingMillis, awaited_nodes: awaitedNodes}, nowMillis) {
   if (status.end_time_millis !== 0) {
-    const ageMinutes = Math.floor(Math.max(0, nowMillis - status.end_time_millis) / MINUTE_MILLIS);
-    const age = ageMinutes === 0 ? 'just now' : `${formatDuration(ageMinutes * MINUTE_MILLIS)} ago`;
-    return `${formatTime(status.end_time_millis)}, ${age}`;
+    return `${formatTime(status.end_time_millis)}, ${formatAge(nowMillis - status.end_time_millis)}`;
   }
   return remainingMillis === null || awaitedNodes.length > 0 ? '–' : `in about ${formatDuration(remainingMillis)}`;
 }

@@ -3,12 +3,14 @@
 import {renderAvailability, renderConnectionFailure} from './banner.js';
 import {renderCharts} from './charts.js';
 import {fetchJson, repeatWhileVisible} from './connection.js';
-import {setText} from './dom.js';
+import {getElement, setText} from './dom.js';
+import {renderFeatures} from './features.js';
 import {renderFirstSteps} from './firststeps.js';
 import {formatQuantity, formatTime} from './format.js';
 import {GridPanel} from './grid.js';
 import {JobPanel} from './jobs.js';
 import {NodePanel} from './nodes.js';
+import {renderOverview} from './overview.js';
 import {renderPartitions, renderViews} from './tables.js';
 
 const DEFAULT_POLL_INTERVAL_MILLIS = 1000;
@@ -74,6 +76,8 @@ class StatusPage {
     }
     const viewName = this.#findDisplayedView()?.name;
     renderSummary(dashboard);
+    renderOverview(dashboard);
+    renderFeatures(dashboard);
     renderViews(dashboard, viewName, (name) => this.#selectView(name));
     renderFirstSteps(dashboard);
     this.#jobPanel.renderJobs(dashboard);
@@ -86,6 +90,7 @@ class StatusPage {
   #selectView(name) {
     this.#selectedViewName = name;
     this.#renderDashboard();
+    getElement('segments').scrollIntoView({block: 'nearest'});
   }
 
   /** Without a selection, it prefers a view that needs attention. */

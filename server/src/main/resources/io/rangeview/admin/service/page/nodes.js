@@ -1,8 +1,9 @@
 // The nodes by rack: a card for each in a small cluster, and a tile for each in a large one.
 
 import {createElement, getElement, replaceContent, setText} from './dom.js';
-import {formatBytes, formatConstant, formatQuantity, formatRate} from './format.js';
+import {formatBytes, formatConstant, formatPercentage, formatQuantity, formatRate} from './format.js';
 
+export const DISK_WARNING_FRACTION = 0.8;
 const MAX_CARD_COUNT = 12;
 const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 
@@ -69,6 +70,11 @@ export class NodePanel {
   }
 }
 
+/** Returns 0 if the size of the volume is unknown. */
+export function computeDiskUsedFraction(node) {
+  return node.total_disk_bytes === 0 ? 0 : 1 - node.free_disk_bytes / node.total_disk_bytes;
+}
+
 function createCard(node, showsVersion) {
   return createElement(
     'div',
@@ -90,11 +96,22 @@ function listDetails(node, showsVersion) {
   if (!node.live) {
     return [replicas, 'no answer'];
   }
+  const usedFraction = computeDiskUsedFraction(node);
   return [
     `${replicas}, leads ${node.leader_count}${node.metadata_leader ? ' and metadata' : ''}`,
     `${formatBytes(node.disk_bytes)} used, ${formatBytes(node.free_disk_bytes)} free`,
+    ...(usedFraction >= DISK_WARNING_FRACTION ? [`volume ${formatPercentage(usedFraction)} full`] : []),
+    ...(node.migration === null ? [] : [describeMigration(node.migration)]),
     ...(showsVersion ? [`version ${node.version}`] : []),
   ];
+}
+
+function describeMigration({
+  is_waiting_for_space: isWaiting,
+  moved_range_count: movedCount,
+  shared_range_count: sharedCount,
+}) {
+  return `${movedCount} of ${movedCount + sharedCount} ranges migrated${isWaiting ? ', waits for disk space' : ''}`;
 }
 
 function getColourClass(node) {

@@ -28,13 +28,20 @@ export function renderViews(dashboard, selectedName, selectView) {
     getElement('views'),
     createTable(
       [
-        {title: 'View', className: 'wrapped', getContent: createButton},
+        {
+          title: 'Name',
+          className: 'wrapped',
+          getContent: (view) =>
+            createElement('span', '', createButton(view), createElement('span', 'muted', view.index ? ' index' : '')),
+        },
         {title: 'State', getContent: (view) => createBadge(view.state)},
         {
           title: 'Fresh replicas',
           className: 'number',
           getContent: (view) => `${formatCount(view.fresh_replica_count)} of ${formatCount(view.replica_count)}`,
         },
+        {title: 'Lag p50', className: 'number', getContent: (view) => formatLag(view.measured_lag?.p50_millis)},
+        {title: 'Lag p99', className: 'number', getContent: (view) => formatLag(view.measured_lag?.p99_millis)},
         {
           title: 'Lag bound',
           className: 'number',
@@ -45,6 +52,10 @@ export function renderViews(dashboard, selectedName, selectView) {
       'No views.',
     ),
   );
+}
+
+function formatLag(lagMillis) {
+  return lagMillis === undefined ? '–' : formatMillis(lagMillis);
 }
 
 export function renderPartitions({partitions}) {

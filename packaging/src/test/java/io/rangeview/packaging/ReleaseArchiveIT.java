@@ -1,35 +1,45 @@
-package io.rangeview.cli;
+package io.rangeview.packaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.rangeview.cli.fixture.DriverScript;
-import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.server.config.ConfigurationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Unpacks the release archive outside the checkout, and follows {@code examples/README.md} there. */
 class ReleaseArchiveIT {
-    private static final Path ARCHIVE = Path.of(System.getProperty("rangeview.archive", ""));
+    private static final Path ARCHIVE = Path.of(System.getProperty("rangeview.archive"));
+
+    /** Debian installs the driver for this interpreter. */
+    private static final String PYTHON = "/usr/bin/python3";
 
     @TempDir
-    Path directory;
+    static Path directory;
 
     @BeforeAll
-    static void requireArchive() {
-        assumeTrue(Files.isRegularFile(ARCHIVE), "-Dquick builds no archive");
+    static void unpackArchive() throws Exception {
+        runScript("tar --extract --strip-components=1 --file '" + ARCHIVE + "'");
+    }
+
+    @Test
+    void containsTheClientJarAndTheKafkaConnector() throws Exception {
+        assertThat(runScript("\"$JAVA_HOME/bin/jar\" --list --file distribution/client/rangeview-client-*.jar"))
+                .contains("OrderedSession.class");
+        assertThat(runScript("\"$JAVA_HOME/bin/jar\" --list --file distribution/kafka/rangeview-kafka-*-plugin.zip"))
+                .contains("/rangeview-kafka-", "/rangeview-client-", "/java-driver-core-");
     }
 
     @Test
     void runsTheExamplesInTheCLocale() throws Exception {
-        runScript("tar --extract --strip-components=1 --file '" + ARCHIVE + "'");
+
         assertThat(runScript("bin/rangeview --version")).startsWith("rangeview 0.");
         assertThat(ConfigurationFile.readConfiguration(directory.resolve("packaging/rangeview.yaml"))
                         .requiresCredentials())
@@ -60,8 +70,10 @@ class ReleaseArchiveIT {
                             "ben: shipment 3 from north",
                             "ben: shipment 5 from Malmö");
 
-            assumeTrue(DriverScript.isPythonDriverInstalled(), "python3-cassandra is not installed");
-            assertThat(runScript(DriverScript.PYTHON + " examples/dispatcher.py ben cai " + address))
+            assumeTrue(
+                    runScript(PYTHON + " -c 'import cassandra' || echo missing").isEmpty(),
+                    "python3-cassandra is not installed");
+            assertThat(runScript(PYTHON + " examples/dispatcher.py ben cai " + address))
                     .contains("shipment 3 moved", "cai: shipment 2 from south");
         } finally {
             if (LocalCluster.containsCluster(directory.resolve("cluster"))) {
@@ -71,13 +83,28 @@ class ReleaseArchiveIT {
     }
 
     /** The script goes through a file, because this JVM's locale may not encode it as an argument. */
-    private String runScript(String script) throws IOException, InterruptedException {
+    private static String runScript(String script) throws IOException, InterruptedException {
         Path file = Files.writeString(directory.resolve("script.sh"), script);
-        ProcessBuilder builder =
-                Launcher.buildCommand().command("sh", file.toString()).directory(directory.toFile());
-        builder.environment().remove("RANGEVIEW_DISTRIBUTION");
+        Path errorFile = directory.resolve("script.stderr");
+        Path outputFile = directory.resolve("script.stdout");
+        ProcessBuilder builder = new ProcessBuilder("sh", file.toString())
+                .directory(directory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .redirectError(errorFile.toFile());
+        builder.environment().keySet().removeIf(name -> name.startsWith("RANGEVIEW_"));
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("LC_ALL", "C");
-        return Launcher.runProcess(builder).assertSuccess().output();
+        Process process = builder.start();
+        try {
+            assertThat(process.waitFor(Duration.ofMinutes(5)))
+                    .as("%s has ended", script)
+                    .isTrue();
+        } finally {
+            process.destroyForcibly();
+        }
+        assertThat(process.exitValue())
+                .as("exit code of %s: %s", script, Files.readString(errorFile))
+                .isZero();
+        return Files.readString(outputFile);
     }
 }
