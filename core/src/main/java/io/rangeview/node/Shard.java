@@ -405,6 +405,7 @@ final class Shard {
                 statistics,
                 this::shouldAvoid,
                 loads::mayPeerBeReplaying,
+                nodeId -> loads.getPhase(nodeId).isOutOfService(),
                 loads::isBehind,
                 disk,
                 () -> diskAdmission.isBypassed(runtime.nodeId()),

@@ -10,17 +10,20 @@ import java.util.function.Supplier;
 /**
  * Chooses a group's source among the replicas of its base range. It prefers the paired one, takes the next slot after each
  * failure, and passes over a slow or replaying node while a healthy one remains to be tried (invariant I18).
+ * A {@linkplain SiteReturnMonitor returning site} is the exception.
  */
 final class SourceSelector {
     private final long nodeId;
     private final Supplier<ClusterMetadata> metadata;
     private final LocalSite localSite;
+    private final SiteReturnMonitor siteReturn;
     private final LongPredicate isReachable;
     private final LongPredicate isSlow;
     private final LongPredicate mayBeReplaying;
     private final LongPredicate hasBacklog;
 
-    SourceSelector(SubscriberEnvironment environment) {
+    SourceSelector(SubscriberEnvironment environment, SiteReturnMonitor siteReturn) {
+        this.siteReturn = siteReturn;
         this.nodeId = environment.runtime().nodeId();
         this.metadata = environment.metadata();
         this.localSite = new LocalSite(nodeId, metadata);
@@ -30,18 +33,29 @@ final class SourceSelector {
         this.hasBacklog = environment.hasBacklog();
     }
 
-    /** Returns {@link ShardRuntime#NO_NODE} if no replica is reachable. */
+    /** Returns {@link ShardRuntime#NO_NODE} if no eligible replica is reachable. */
     long selectSource(SegmentGroup group) {
-        Subscription subscription = group.getSubscription();
         if (metadata.get().ranges().isEmpty()) {
             return ShardRuntime.NO_NODE;
         }
+        if (siteReturn.awaitsLocalSource(group) && hasLocalAndRemoteReplicas(group)) {
+            long localId = selectSource(group, isReachable.and(localSite::containsNode));
+            if (isPairedSource(group, localId)) {
+                group.getSubscription().resetSlotOffset();
+            }
+            return localId;
+        }
+        return selectSource(group, isReachable);
+    }
+
+    private long selectSource(SegmentGroup group, LongPredicate isEligible) {
+        Subscription subscription = group.getSubscription();
         int firstSlot = findPairedSlot(group) + subscription.getSlotOffset();
         long healthyId =
                 subscription.getFailureCount() < metadata.get().replicaLayout().replicaCount()
-                        ? findReplica(group, firstSlot, this::isHealthy)
+                        ? findReplica(group, firstSlot, isEligible.and(this::isHealthy))
                         : ShardRuntime.NO_NODE;
-        return healthyId == ShardRuntime.NO_NODE ? findReplica(group, firstSlot, isReachable) : healthyId;
+        return healthyId == ShardRuntime.NO_NODE ? findReplica(group, firstSlot, isEligible) : healthyId;
     }
 
     /** Returns whether {@link #selectSource} would return a healthy replica for {@code group}. */
@@ -73,6 +87,11 @@ final class SourceSelector {
 
     List<Long> listReachableSources(SegmentGroup group) {
         return getReplicas(group).stream().filter(isReachable::test).toList();
+    }
+
+    private boolean hasLocalAndRemoteReplicas(SegmentGroup group) {
+        long localCount = getReplicas(group).stream().filter(localSite::containsNode).count();
+        return localCount > 0 && localCount < getReplicas(group).size();
     }
 
     private boolean isHealthy(long sourceId) {

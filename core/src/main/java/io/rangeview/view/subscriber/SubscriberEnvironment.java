@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  * @param metadata returns the version that the shard has been told of
  * @param isSlow whether a node should source no feed
  * @param mayBeReplaying whether a peer should take no feed because it may still replay its log
+ * @param isOutOfService whether a peer reports that it replays, returns or stops
  * @param hasBacklog whether a node should not take feeds back yet
  * @param isBypassed whether all feeds must stop, because the disk is full and the other nodes continue
  * @param frameMemory bounds the received frames
@@ -34,6 +35,7 @@ public record SubscriberEnvironment(
         ShardStatistics statistics,
         LongPredicate isSlow,
         LongPredicate mayBeReplaying,
+        LongPredicate isOutOfService,
         LongPredicate hasBacklog,
         DiskReservations disk,
         BooleanSupplier isBypassed,

@@ -167,6 +167,14 @@ final class Subscription {
         slotOffset++;
     }
 
+    void resetSlotOffset() {
+        slotOffset = 0;
+    }
+
+    boolean hasTrimmedSource() {
+        return !trimmedSourceIds.isEmpty();
+    }
+
     /** Records that the source's change log is too short, and returns whether that is so for all of {@code sourceIds}. */
     boolean recordTrimmedSource(List<Long> sourceIds) {
         trimmedSourceIds = new HashSet<>(trimmedSourceIds);

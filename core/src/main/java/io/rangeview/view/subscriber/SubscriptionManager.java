@@ -42,6 +42,7 @@ final class SubscriptionManager {
     private final SubscriberEnvironment environment;
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final SiteReturnMonitor siteReturn;
     private final SourceSelector selector;
     private final ViewWriter writer;
     private final FeedConsumer consumer;
@@ -60,7 +61,8 @@ final class SubscriptionManager {
         this.environment = environment;
         this.runtime = environment.runtime();
         this.transport = environment.transport();
-        this.selector = new SourceSelector(environment);
+        this.siteReturn = new SiteReturnMonitor(environment);
+        this.selector = new SourceSelector(environment, siteReturn);
         this.writer = writer;
         this.consumer = consumer;
         this.applier = new EventApplier(runtime.clock(), writer, frameWriter, consumer, new EventListener());
@@ -229,6 +231,7 @@ final class SubscriptionManager {
     }
 
     private void handleTick() {
+        siteReturn.handleTick(monitoredGroups);
         List.copyOf(streamsBySourceId.values()).forEach(this::checkStream);
         List.copyOf(monitoredGroups).forEach(this::checkGroup);
     }

@@ -20,7 +20,6 @@ import io.rangeview.simulation.cluster.SiteLayout;
 import io.rangeview.simulation.cluster.SteadyLoad;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.transport.Channel;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +43,8 @@ final class SiteTest {
     private final Map<Channel, Long> remoteBytesByChannel = new EnumMap<>(Channel.class);
     private final Map<Channel, Long> localBytesByChannel = new EnumMap<>(Channel.class);
     private ShipmentCluster cluster;
+    private boolean areBaseReplicasStalled;
+    private boolean hasRemoteFeedToReturningSite;
 
     @ParameterizedTest
     @CsvSource({"6, false", "9, true", "15, false"})
@@ -87,8 +88,7 @@ final class SiteTest {
         createCluster(6, hasFiveReplicas, EQUIDISTANT_SITES);
         cluster.runFor(Duration.ofSeconds(15));
         cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, message) -> {
-            boolean isLocal = findSite(senderId).equals(findSite(receiverId));
-            (isLocal ? localBytesByChannel : remoteBytesByChannel).merge(channel, (long) message.length, Long::sum);
+            countMessage(senderId, receiverId, channel, message);
             return false;
         });
         for (int id = 0; id < 200; id++) {
@@ -158,13 +158,7 @@ final class SiteTest {
         SteadyLoad load = new SteadyLoad(cluster);
         victims.forEach(load::disconnectFrom);
 
-        List<InetSocketAddress> otherAddresses = cluster.getMachines().stream()
-                .filter(machine -> !victims.contains(machine))
-                .map(Machine::getAddress)
-                .toList();
-        cluster.getCluster()
-                .getNetwork()
-                .partition(victims.stream().map(Machine::getAddress).toList(), otherAddresses);
+        partitionSite("site2");
         cluster.runFor(Duration.ofSeconds(75)); // Longer than the node down timeout.
         if (isCrashed) {
             victims.forEach(Machine::crash);
@@ -179,6 +173,99 @@ final class SiteTest {
         assertThat(cluster.getCluster().getLatestMetadata().ranges()).isEqualTo(expectedRanges);
         assertThat(countLeaders(victims)).isEqualTo(RANGE_COUNT);
         cluster.assertConvergence(SteadyLoad.ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void viewsOfAReturningSiteCatchUpWithinIt(boolean isCrashed, boolean hasFiveReplicas) {
+        createCluster(6, hasFiveReplicas, EQUIDISTANT_SITES);
+        returnSiteWithStalledBaseReplicas(isCrashed);
+
+        areBaseReplicasStalled = false;
+        cluster.assertConvergence(200);
+
+        assertFeedsAreLocal();
+    }
+
+    @Test
+    void viewsOfAReturningSiteTakeRemoteSourcesOnceItsBaseReplicasMakeNoProgress() {
+        createCluster(6, false, EQUIDISTANT_SITES);
+        returnSiteWithStalledBaseReplicas(false);
+
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(hasRemoteFeedToReturningSite).isTrue();
+    }
+
+    @Test
+    void viewsOfAReturningSiteTakeRemoteSourcesOnceARemoteNodeRestarts() {
+        createCluster(6, false, EQUIDISTANT_SITES);
+        returnSiteWithStalledBaseReplicas(false);
+
+        cluster.getMachine(0).crash();
+        cluster.getMachine(0).start();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(hasRemoteFeedToReturningSite).isTrue();
+    }
+
+    @Test
+    void viewsOfAReturningSiteTakeRemoteSourcesOnceTheyAreTheLastOfARange() {
+        createCluster(9, true, EQUIDISTANT_SITES);
+        returnSiteWithStalledBaseReplicas(false);
+
+        List<Long> replicaIds =
+                cluster.getCluster().getLatestMetadata().ranges().getFirst().getViewReplicas();
+        listMachinesOutside("site2").stream()
+                .filter(machine -> replicaIds.contains(machine.getDisk().getNodeId()))
+                .forEach(Machine::crash);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(hasRemoteFeedToReturningSite).isTrue();
+    }
+
+    /** Lets site2 miss 200 writes. It has then been back for 15 s, in which its base replicas have received nothing. */
+    private void returnSiteWithStalledBaseReplicas(boolean isCrashed) {
+        cluster.runFor(Duration.ofSeconds(15));
+        partitionSite("site2");
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.writeRows(cluster.getMachine(0), 200, 1, 10);
+        cluster.runFor(Duration.ofSeconds(30));
+        if (isCrashed) {
+            listMachines("site2").forEach(Machine::crash);
+            listMachines("site2").forEach(Machine::start);
+        }
+        areBaseReplicasStalled = true;
+        cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, message) -> {
+            boolean entersSite = !countMessage(senderId, receiverId, channel, message)
+                    && findSite(receiverId).equals("site2");
+            hasRemoteFeedToReturningSite |= entersSite && channel == Channel.FEED_SUBSCRIBER;
+            return entersSite && areBaseReplicasStalled && channel == Channel.RAFT;
+        });
+        cluster.getCluster().getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(hasRemoteFeedToReturningSite).isFalse();
+    }
+
+    /** Returns whether the message stays in its site. */
+    private boolean countMessage(long senderId, long receiverId, Channel channel, byte[] message) {
+        boolean isLocal = findSite(senderId).equals(findSite(receiverId));
+        (isLocal ? localBytesByChannel : remoteBytesByChannel).merge(channel, (long) message.length, Long::sum);
+        return isLocal;
+    }
+
+    private void partitionSite(String site) {
+        cluster.getCluster()
+                .getNetwork()
+                .partition(
+                        listMachines(site).stream().map(Machine::getAddress).toList(),
+                        listMachinesOutside(site).stream().map(Machine::getAddress).toList());
+    }
+
+    private List<Machine> listMachinesOutside(String site) {
+        return cluster.getMachines().stream()
+                .filter(machine -> !findSite(machine.getDisk().getNodeId()).equals(site))
+                .toList();
     }
 
     private void assertFeedsAreLocal() {

@@ -91,7 +91,9 @@ enum Scenario {
     /** As {@link #LAYOUT_CHANGES}, between all three layouts. */
     WITNESS_LAYOUT_CHANGES(
             Fault.LAYOUT_CHANGE, Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
-    WITNESS_MIXED(Fault.values());
+    WITNESS_MIXED(Fault.values()),
+    /** As {@link #MIXED_SITES}, with witnesses. */
+    WITNESS_MIXED_SITES(Fault.values());
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -108,7 +110,8 @@ enum Scenario {
                 || this == MIXED_SITES
                 || this == LARGE_MIXED
                 || this == MIXED_LAYOUTS
-                || this == WITNESS_MIXED;
+                || this == WITNESS_MIXED
+                || this == WITNESS_MIXED_SITES;
         return faults.stream()
                 .filter(fault -> hasFiveReplicas() || hasWitnesses() || !FIVE_VOTER_FAULTS.contains(fault))
                 .filter(fault -> hasSites() || !SITE_FAULTS.contains(fault))
@@ -128,7 +131,7 @@ enum Scenario {
     }
 
     private boolean hasSites() {
-        return this == SITES || this == MIXED_SITES;
+        return this == SITES || this == MIXED_SITES || this == WITNESS_MIXED_SITES;
     }
 
     ClusterShape drawShape(SplittableRandom random) {
@@ -146,7 +149,7 @@ enum Scenario {
     }
 
     private boolean hasWitnesses() {
-        return EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED).contains(this);
+        return EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED_SITES).contains(this);
     }
 
     private boolean hasFiveReplicas() {

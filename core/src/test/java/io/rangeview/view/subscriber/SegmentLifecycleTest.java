@@ -72,6 +72,7 @@ final class SegmentLifecycleTest {
                 _ -> false,
                 _ -> false,
                 _ -> false,
+                _ -> false,
                 new DiskReservations(() -> 1L << 40),
                 () -> false,
                 new MemoryAccount(1 << 20),
