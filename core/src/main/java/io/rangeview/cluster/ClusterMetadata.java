@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param removedNodes all former members
  * @param unreportedDrift drift that the cluster fixed by itself since an operator's last repair
  * @param replicaLayout the one that the planner gives every range; {@code ranges} may still have another
- * @param preferredSite the site that the planner gives the preferred leaders, or null to spread them over all nodes
+ * @param preferredSite the site that the planner gives the preferred leaders, or null to spread them over all nodes. It saves that
+ *     site's writes one of two round trips. There is none by default, because that site then does all the leaders' work, and its loss stops
+ *     all writes for a second. Set it if one site sends most writes. See journal/design/sites.md
  */
 public record ClusterMetadata(
         long version,

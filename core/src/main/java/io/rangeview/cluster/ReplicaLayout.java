@@ -17,7 +17,19 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaLayout(int replicaCount, int witnessCount) {
     public static final int VIEW_SLOT_COUNT = 3;
     public static final ReplicaLayout THREE_REPLICAS = new ReplicaLayout(3, 0);
+
+    /**
+     * Keeps all reads and writes going through any two failures. It is never the default: it stores each base row five times, and took 16
+     * to 29% more CPU time for a write. Choose it if no range may refuse writes while its second replica is copied. See
+     * journal/design/five-replicas.md.
+     */
     public static final ReplicaLayout FIVE_REPLICAS = new ReplicaLayout(5, 0);
+
+    /**
+     * Keeps all data and all reads through any two failures, without further copies of the rows. It is the default only for new clusters of nine or
+     * more nodes: it needs five nodes for good, and a small cluster seldom has two failures at once. Choose it from five nodes on if view
+     * reads must survive those. See journal/design/witnesses.md.
+     */
     public static final ReplicaLayout TWO_WITNESSES = new ReplicaLayout(3, 2);
 
     public ReplicaLayout {
