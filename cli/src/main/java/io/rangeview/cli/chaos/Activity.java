@@ -8,5 +8,12 @@ public enum Activity {
     REBUILD,
     REPAIR,
     /** One node has come back with an empty disk, and its share is being copied. */
-    RESTORE
+    RESTORE,
+    /** The ranges change to one of the other two layouts. They change back after the fault. */
+    LAYOUT_CHANGE;
+
+    /** Returns whether a range may tolerate fewer failures than the cluster's layout states. */
+    boolean reducesRedundancy() {
+        return this == RESTORE || this == LAYOUT_CHANGE;
+    }
 }

@@ -3,14 +3,17 @@ package io.rangeview.cli.chaos;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.ReplicationRequest;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.workload.Workload;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.cluster.ReplicaLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a round's {@link Activity}, slowed down so that the fault meets it, and later waits for its end. */
@@ -24,6 +27,8 @@ final class ActivityRunner {
     private final Activity activity;
     private final ShipmentView view;
     private @Nullable JobStatus job;
+    private @Nullable ReplicaLayout originalLayout;
+    private long layoutMetadataVersion;
 
     ActivityRunner(RoundContext context) {
         this.context = context;
@@ -45,6 +50,7 @@ final class ActivityRunner {
                 timeline.recordEvent(JobReports.describeProgress(job));
             }
             case RESTORE -> startRestore();
+            case LAYOUT_CHANGE -> startLayoutChange();
         }
     }
 
@@ -55,6 +61,11 @@ final class ActivityRunner {
             workload.waitUntilViewReadable(view, ChaosCluster.STEP_TIMEOUT);
             workload.markViewBuilt(view);
             timeline.recordEvent(view.getTableName() + " is readable");
+        }
+        if (originalLayout != null) {
+            waitForLayout();
+            setLayout(originalLayout);
+            waitForLayout();
         }
         boolean hasDrift = job != null && Repairs.hasDrift(new Repairs(cluster, timeline).waitUntilDone(job));
         timeline.endInterval(Promise.P4);
@@ -89,6 +100,40 @@ final class ActivityRunner {
         context.startNodes(List.of(node));
         context.sleepBetween(0, 2);
         recordProgress();
+    }
+
+    private void startLayoutChange() throws InterruptedException {
+        originalLayout = cluster.getLayout();
+        List<ReplicaLayout> otherLayouts = Stream.of(
+                        ReplicaLayout.THREE_REPLICAS, ReplicaLayout.FIVE_REPLICAS, ReplicaLayout.TWO_WITNESSES)
+                .filter(layout -> !layout.equals(originalLayout))
+                .toList();
+        setCopyChunkDelay(COPY_CHUNK_DELAY);
+        setLayout(otherLayouts.get(context.random().nextInt(otherLayouts.size())));
+        context.sleepBetween(0, 2);
+        recordProgress();
+    }
+
+    private void setLayout(ReplicaLayout layout) throws InterruptedException {
+        var request = new ReplicationRequest(layout.replicaCount(), layout.witnessCount());
+        cluster.callNode(
+                context.listOtherNodes().getFirst(),
+                client ->
+                        layoutMetadataVersion = client.setReplicaLayout(request).metadataVersion());
+        timeline.recordEvent("changing to " + layout.describeCounts());
+    }
+
+    private void waitForLayout() throws InterruptedException {
+        ClusterStatus finalStatus = cluster.waitForStatus(
+                "every range has the new layout",
+                status -> status.metadataVersion() >= layoutMetadataVersion
+                                && status.replication().unfinishedRangeCount() == 0
+                        ? Optional.empty()
+                        : Optional.of(status.replication().unfinishedRangeCount() + " ranges remain"));
+        timeline.checkPromise(
+                Promise.RECOVERY,
+                true,
+                "every range has " + finalStatus.replication().getLayout().describeCounts());
     }
 
     /** Shows in the timeline whether the activity is still under way when the fault begins. */

@@ -12,6 +12,7 @@ import io.rangeview.cli.local.LaunchOptions;
 import io.rangeview.cli.local.LocalCluster;
 import io.rangeview.cli.local.LocalNode;
 import io.rangeview.cli.local.NodeController;
+import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterSettings;
 import java.io.IOException;
@@ -227,6 +228,13 @@ public final class ChaosCluster implements AutoCloseable {
             return status.ranges().isEmpty() ? Optional.of("the node has not joined") : findPendingReason.apply(status);
         });
         return Objects.requireNonNull(latestStatus.get());
+    }
+
+    /** Returns the layout that the ranges have or are changing to. */
+    ReplicaLayout getLayout() throws InterruptedException {
+        return waitForStatus("a node answers", _ -> Optional.empty())
+                .replication()
+                .getLayout();
     }
 
     /** Returns when the cluster is healthy, its members are exactly the started nodes, and no move or job runs. */

@@ -43,16 +43,17 @@ public final class ChaosCommand extends BaseCommand {
             paramLabel = "FAULT",
             split = ",",
             description = "Any of kill, pause, isolate, one-way-partition, split, rack, metadata-majority,"
-                    + " range-majority, dead-and-restart, whole-cluster, lost-node, empty-disk, old-disk, full-disk,"
-                    + " corrupt-log, corrupt-sst, corrupt-blob, delete-sst, skipped-write, drift (default: all of"
-                    + " these); or unrepaired-drift, which must fail.")
+                    + " range-majority, dead-and-restart, whole-cluster, lost-node, empty-disk, old-disk, two-disks,"
+                    + " full-disk, corrupt-log, corrupt-sst, corrupt-blob, delete-sst, skipped-write, drift (default: all"
+                    + " that the cluster tolerates); or unrepaired-drift, which must fail.")
     List<String> faultNames = new ArrayList<>();
 
     @Option(
             names = "--during",
             paramLabel = "ACTIVITY",
             split = ",",
-            description = "Any of traffic, build, rebuild, repair, restore (default: all).")
+            description =
+                    "Any of traffic, build, rebuild, repair, restore, and with six or more nodes layout-change (default: all).")
     List<String> activityNames = new ArrayList<>();
 
     @Option(names = "--rounds", paramLabel = "N", description = "One fault each (default: the number of faults).")
@@ -142,12 +143,20 @@ public final class ChaosCommand extends BaseCommand {
             throw createUsageError(
                     "the fault lost-node needs --nodes " + (layout.getVoterCount() + 1) + " or more, got " + nodeCount);
         }
+        if (faults.contains(Fault.TWO_DISKS) && layout.getToleratedFailureCount() < 2) {
+            throw createUsageError("the fault two-disks needs --replicas 5 or --witnesses 2");
+        }
+        List<Activity> activities = activityNames.isEmpty()
+                ? ChaosOptions.listDefaultActivities(nodeCount)
+                : parseConstants("--during", activityNames, Activity.values());
+        if (!ChaosOptions.listDefaultActivities(nodeCount).containsAll(activities)) {
+            throw createUsageError("the activity layout-change needs --nodes "
+                    + ChaosOptions.MIN_NODE_COUNT_FOR_LAYOUT_CHANGE + " or more, got " + nodeCount);
+        }
         var options = new ChaosOptions(
                 Objects.requireNonNullElseGet(seed, WorkloadOptions::generateSeed),
                 faults,
-                activityNames.isEmpty()
-                        ? List.of(Activity.values())
-                        : parseConstants("--during", activityNames, Activity.values()),
+                activities,
                 Objects.requireNonNullElse(roundCount, faults.size()),
                 nodeCount,
                 layout,

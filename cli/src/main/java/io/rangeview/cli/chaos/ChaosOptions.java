@@ -32,10 +32,21 @@ public record ChaosOptions(
         boolean checksChangeStream,
         boolean isArchived,
         SortedMap<String, String> nodeSettings) {
+    /** Five voters, and a spare node for the share of a lost one. */
+    static final int MIN_NODE_COUNT_FOR_LAYOUT_CHANGE = 6;
+
+    /** Returns the activities of a run that names none. */
+    static List<Activity> listDefaultActivities(int nodeCount) {
+        return Stream.of(Activity.values())
+                .filter(activity -> activity != Activity.LAYOUT_CHANGE || nodeCount >= MIN_NODE_COUNT_FOR_LAYOUT_CHANGE)
+                .toList();
+    }
+
     /** Returns the faults of a run that names none. A lost node needs a spare node for its share. */
     public static List<Fault> listDefaultFaults(int nodeCount, ReplicaLayout layout) {
         return Stream.of(Fault.values())
                 .filter(fault -> fault != Fault.UNREPAIRED_DRIFT
+                        && (fault != Fault.TWO_DISKS || layout.getToleratedFailureCount() > 1)
                         && (fault != Fault.LOST_NODE || nodeCount > layout.getVoterCount()))
                 .toList();
     }
@@ -67,7 +78,7 @@ public record ChaosOptions(
         if (!faults.equals(listDefaultFaults(nodeCount, replicaLayout))) {
             command.append(" --faults ").append(formatConstants(faults));
         }
-        if (!activities.equals(List.of(Activity.values()))) {
+        if (!activities.equals(listDefaultActivities(nodeCount))) {
             command.append(" --during ").append(formatConstants(activities));
         }
         if (isArchived) {

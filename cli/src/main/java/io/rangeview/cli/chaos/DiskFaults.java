@@ -75,6 +75,26 @@ final class DiskFaults {
 
     void restoreBackup() throws IOException, InterruptedException {
         killVictim();
+        restartFromBackup();
+    }
+
+    /** As {@link #restoreBackup}. Another node loses its disk at the same moment, unless the activity has already reduced the redundancy. */
+    void loseTwoDisks() throws IOException, InterruptedException {
+        if (context.round().activity().reducesRedundancy()) {
+            restoreBackup();
+            return;
+        }
+        LocalNode otherNode = context.listOtherNodes().getFirst();
+        untrustedNodeId = OptionalLong.of(readVictimId());
+        context.killNodes(List.of(victim, otherNode));
+        DataFiles.deleteContent(otherNode.getDataDirectory());
+        timeline.recordEvent("node" + otherNode.number() + ": emptied the data directory");
+        context.sleepBetween(0, 10);
+        restartFromBackup();
+        context.startNodes(List.of(otherNode));
+    }
+
+    private void restartFromBackup() throws IOException, InterruptedException {
         Directories.deleteRecursively(dataDirectory);
         Files.move(backupDirectory, dataDirectory);
         restartVictim("put the older copy back");
@@ -154,7 +174,6 @@ final class DiskFaults {
         cluster.markStopped(victim);
         long deadlineNanos = System.nanoTime() + ChaosCluster.STEP_TIMEOUT.toNanos();
         while (victim.findProcess().isPresent() && System.nanoTime() - deadlineNanos < 0) {
-
             Thread.sleep(FILL_INTERVAL);
         }
         timeline.checkPromise(

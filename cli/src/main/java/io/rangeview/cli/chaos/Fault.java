@@ -15,6 +15,7 @@ public enum Fault {
     LOST_NODE,
     EMPTY_DISK,
     OLD_DISK,
+    TWO_DISKS,
     FULL_DISK,
     CORRUPT_LOG,
     CORRUPT_SST,
@@ -28,7 +29,7 @@ public enum Fault {
     /** Returns whether the victim's copy becomes unusable, so that the other two copies must be intact. */
     boolean destroysCopy() {
         return switch (this) {
-            case LOST_NODE, EMPTY_DISK, OLD_DISK, SKIPPED_WRITE, DRIFT, UNREPAIRED_DRIFT -> true;
+            case LOST_NODE, EMPTY_DISK, OLD_DISK, TWO_DISKS, SKIPPED_WRITE, DRIFT, UNREPAIRED_DRIFT -> true;
             default -> damagesFiles();
         };
     }
@@ -42,8 +43,8 @@ public enum Fault {
         return this == SKIPPED_WRITE || this == DRIFT || damagesFiles();
     }
 
-    /** Returns whether the fault is the death of one node, during which every view read must be answered. */
-    boolean isSingleNodeDeath() {
-        return this == KILL || this == LOST_NODE || this == EMPTY_DISK;
+    /** Returns whether the fault is the death of no more nodes than the layout tolerates, so that every view read must be answered. */
+    boolean isToleratedDeath() {
+        return this == KILL || this == LOST_NODE || this == EMPTY_DISK || this == TWO_DISKS;
     }
 }

@@ -122,14 +122,11 @@ final class ProcessFaults {
      * data of removed members.
      */
     void loseNodes() throws IOException, InterruptedException {
-        ReplicaLayout layout = cluster.waitForStatus("a node answers", _ -> Optional.empty())
-                .replication()
-                .getLayout();
+        ReplicaLayout layout = cluster.getLayout();
         int lostCount =
                 Math.min(layout.getToleratedFailureCount(), cluster.getNodes().size() - layout.getVoterCount());
         List<LocalNode> lostNodes = new ArrayList<>(List.of(victim));
-        // The restore has already taken one copy.
-        if (lostCount > 1 && context.round().activity() != Activity.RESTORE) {
+        if (lostCount > 1 && !context.round().activity().reducesRedundancy()) {
             lostNodes.add(context.listOtherNodes().getFirst());
         }
         context.killNodes(lostNodes);

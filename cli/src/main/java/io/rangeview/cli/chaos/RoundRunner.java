@@ -46,7 +46,7 @@ final class RoundRunner {
         var activityRunner = new ActivityRunner(context);
         activityRunner.startActivity();
         // A rebuild and a restore each take a second replica out of service.
-        if (fault.isSingleNodeDeath() && activity != Activity.RESTORE && activity != Activity.REBUILD) {
+        if (fault.isToleratedDeath() && activity != Activity.RESTORE && activity != Activity.REBUILD) {
             timeline.beginInterval(Promise.P6);
         }
         injectFault();
@@ -65,7 +65,7 @@ final class RoundRunner {
 
     private void prepareFault() throws IOException, InterruptedException {
         switch (fault) {
-            case OLD_DISK -> diskFaults.createBackup();
+            case OLD_DISK, TWO_DISKS -> diskFaults.createBackup();
             case FULL_DISK -> diskFaults.mountSmallDisk();
             // Until the repair, the victim would serve rows that are wrong by construction.
             case DRIFT -> workload.suspendReads();
@@ -89,6 +89,7 @@ final class RoundRunner {
             case LOST_NODE -> processFaults.loseNodes();
             case EMPTY_DISK -> diskFaults.emptyDisk();
             case OLD_DISK -> diskFaults.restoreBackup();
+            case TWO_DISKS -> diskFaults.loseTwoDisks();
             case FULL_DISK -> diskFaults.fillDisk();
             case CORRUPT_LOG -> diskFaults.corruptLog();
             case CORRUPT_SST -> diskFaults.corruptStore("sst");

@@ -24,10 +24,19 @@ class RoundTest {
     }
 
     @Test
-    void fivePassesCoverEveryFaultDuringEveryActivity() {
+    void onePassForEachActivityCoversEveryFaultDuringEveryActivity() {
         assertThat(createSchedule(1, FAULTS.size() * ACTIVITIES.size()))
                 .extracting(round -> List.of(round.fault(), round.activity()))
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void defaultsLeaveOutWhatTheClusterCannotTolerate() {
+        assertThat(FAULTS).doesNotContain(Fault.TWO_DISKS);
+        assertThat(ChaosOptions.listDefaultFaults(6, ReplicaLayout.TWO_WITNESSES))
+                .contains(Fault.TWO_DISKS);
+        assertThat(ChaosOptions.listDefaultActivities(5)).doesNotContain(Activity.LAYOUT_CHANGE);
+        assertThat(ChaosOptions.listDefaultActivities(6)).isEqualTo(ACTIVITIES);
     }
 
     private static List<Round> createSchedule(long seed, int roundCount) {

@@ -90,7 +90,8 @@ final class SourceSelector {
     }
 
     private boolean hasLocalAndRemoteReplicas(SegmentGroup group) {
-        long localCount = getReplicas(group).stream().filter(localSite::containsNode).count();
+        long localCount =
+                getReplicas(group).stream().filter(localSite::containsNode).count();
         return localCount > 0 && localCount < getReplicas(group).size();
     }
 

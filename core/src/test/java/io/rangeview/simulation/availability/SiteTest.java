@@ -259,7 +259,9 @@ final class SiteTest {
                 .getNetwork()
                 .partition(
                         listMachines(site).stream().map(Machine::getAddress).toList(),
-                        listMachinesOutside(site).stream().map(Machine::getAddress).toList());
+                        listMachinesOutside(site).stream()
+                                .map(Machine::getAddress)
+                                .toList());
     }
 
     private List<Machine> listMachinesOutside(String site) {
