@@ -29,6 +29,17 @@ final class AppliedSeconds {
         }
     }
 
+    /** Returns a lower bound of the seconds of leader time that the entries after {@code index} span. */
+    long computeSecondsAfter(long index) {
+        List<Boundary> laterBoundaries = boundaries.stream()
+                .takeWhile(boundary -> boundary.index() > index)
+                .toList();
+        return laterBoundaries.isEmpty()
+                ? 0
+                : laterBoundaries.getFirst().seconds()
+                        - laterBoundaries.getLast().seconds();
+    }
+
     /** Returns the second of the last entry of a new store snapshot, or {@code minSeconds} if that is later. */
     long findSnapshotSeconds(LongPredicate containsIndex, long minSeconds) {
         for (Boundary boundary : boundaries) {

@@ -384,6 +384,11 @@ public final class BaseReplica {
                         chain -> callback.accept(isClosed ? null : chain.orElse(null)));
     }
 
+    /** Returns whether the entries after {@code index} are known to span more than {@code ageNanos}, which must be below 15 s. */
+    public boolean isIndexOlderThan(long index, long ageNanos) {
+        return appliedSeconds.computeSecondsAfter(index) > TimeUnit.NANOSECONDS.toSeconds(ageNanos);
+    }
+
     /** Returns {@code workers} for tasks that read the change log from {@code firstIndex} on, within a limit of memory. */
     public WorkerPool limitChangeLogReads(WorkerPool workers, long firstIndex) {
         return changeLogReads.limitWorkers(workers, firstIndex);

@@ -45,6 +45,7 @@ final class CatchUpReader {
     private final BitSet viewRanges;
     private final int maxChunkRows;
     private final long maxPendingBytes;
+    private final ChangeLogCache cache;
     private PendingRows pendingRows;
     private FeedPosition position;
 
@@ -70,7 +71,9 @@ final class CatchUpReader {
             BitSet viewRanges,
             FeedPosition position,
             int maxChunkRows,
-            long maxPendingBytes) {
+            long maxPendingBytes,
+            ChangeLogCache cache) {
+        this.cache = cache;
         this.keyspace = keyspace;
         this.viewId = viewId;
         this.viewRanges = (BitSet) viewRanges.clone();
@@ -102,12 +105,16 @@ final class CatchUpReader {
             StoreReader snapshot, ViewFunction view, List<Integer> baseLargeColumnIds, LongConsumer loadListener) {
         ChangeLog changeLog = new ChangeLog(snapshot, keyspace);
         FeedPosition logEnd = findLogEnd(changeLog);
+        if (logEnd == null) {
+            return NoChunk.CHANGE_LOG_TRIMMED;
+        }
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
-        boolean isReachable = changeLog.visitEntries(pendingRows.getScannedIndex(), (index, changes) -> {
-            pendingRows.addEntry(index, changes, view);
-            return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
-        });
-        if (!isReachable || logEnd == null) {
+        boolean isReachable =
+                cache.visitEntries(changeLog, pendingRows.getScannedIndex(), logEnd.cursor(), (index, changes) -> {
+                    pendingRows.addEntry(index, changes, view);
+                    return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
+                });
+        if (!isReachable) {
             return NoChunk.CHANGE_LOG_TRIMMED;
         }
         List<Integer> largeColumnIds =

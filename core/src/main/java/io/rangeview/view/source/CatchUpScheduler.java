@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.flow.ServiceLimits;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.WorkerPool;
@@ -50,6 +51,9 @@ final class CatchUpScheduler {
     /** About 10 s of a busy range: a feed that is further behind has stopped serving reads anyway. */
     private static final int MAX_FOREGROUND_ENTRIES = 2048;
 
+    /** This many catch-ups of one range would together delay clients, so only those that can still serve reads are foreground work. */
+    private static final int MIN_PACED_FEED_COUNT = 16;
+
     /** The readers have equal shares of the memory for pending rows. The account's guarantee covers one. */
     private static final int MAX_READERS = 8;
 
@@ -67,6 +71,7 @@ final class CatchUpScheduler {
     /** The feeds that have met an oversized chunk, and acquire a permit before they read. An aborted read would lose their progress. */
     private final Set<OutgoingFeed> oversizedFeeds = new HashSet<>();
 
+    private final SharedScans sharedScans = new SharedScans();
     private final CoalescedTask dispatcher;
     private int runningChunkCount;
     private long arrivalCount;
@@ -74,7 +79,7 @@ final class CatchUpScheduler {
 
     private record Priority(long missingEntryCount, long arrivalNumber) {}
 
-    /** {@code memory} limits the pending rows of all readers together. */
+    /** {@code memory} limits the pending rows of all readers together, and the cached entries to half of that. */
     CatchUpScheduler(SourceEnvironment environment, FeedControl control, MemoryAccount memory) {
         this.environment = environment;
         this.control = control;
@@ -85,6 +90,7 @@ final class CatchUpScheduler {
 
     void addFeed(OutgoingFeed feed) {
         dequeueFeed(feed);
+        sharedScans.addFeed(feed);
         Priority priority = new Priority(countMissingEntries(feed), arrivalCount++);
         waitingFeeds.put(priority, feed);
         prioritiesByFeed.put(feed, priority);
@@ -94,6 +100,7 @@ final class CatchUpScheduler {
     void removeFeed(OutgoingFeed feed) {
         dequeueFeed(feed);
         oversizedFeeds.remove(feed);
+        sharedScans.removeFeed(feed);
         if (removeReader(feed)) {
             requestDispatch();
         }
@@ -107,8 +114,12 @@ final class CatchUpScheduler {
 
     private boolean removeReader(OutgoingFeed feed) {
         boolean isRemoved = readersByFeed.remove(feed) != null;
-        memory.setUsedBytes(readersByFeed.size() * maxReaderBytes);
+        updateUsedBytes();
         return isRemoved;
+    }
+
+    private void updateUsedBytes() {
+        memory.setUsedBytes(readersByFeed.size() * maxReaderBytes + sharedScans.sumCachedBytes());
     }
 
     private void dequeueFeed(OutgoingFeed feed) {
@@ -166,7 +177,7 @@ final class CatchUpScheduler {
 
     /** At the limit, discards the reader of a feed that is stalled or far more behind, so that it delays no other. */
     private boolean reserveReader(OutgoingFeed feed) {
-        if (memory.hasRoomFor(maxReaderBytes)) {
+        if (readersByFeed.isEmpty() || memory.hasRoomFor(maxReaderBytes)) {
             return true;
         }
         Optional<OutgoingFeed> evictedFeed = readersByFeed.keySet().stream()
@@ -180,7 +191,10 @@ final class CatchUpScheduler {
     private void startRead(OutgoingFeed feed, @Nullable Permit permit) {
         BaseReplica replica = feed.getReplica();
         ChunkReservation reservation = new ChunkReservation(environment.chunkPermits(), permit);
-        CatchUpReader reader = getOrCreateReader(feed);
+        SharedScans.Group group = sharedScans.addFeed(feed);
+        long freeCacheBytes = memory.getLimitBytes() / 2 - sharedScans.sumCachedBytes();
+        group.cache().limitGrowth(group.feeds().size() > 1 ? freeCacheBytes / MAX_RUNNING_CHUNKS : 0);
+        CatchUpReader reader = getOrCreateReader(feed, group.cache());
         int tableId =
                 requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
         List<Integer> largeColumnIds = replica.getLargeColumnIds(tableId);
@@ -200,7 +214,9 @@ final class CatchUpScheduler {
             }
         };
         long cursor = feed.getPosition().cursor();
-        boolean isForeground = countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES;
+        boolean isForeground = countMissingEntries(feed) <= MAX_FOREGROUND_ENTRIES
+                && (group.feeds().size() < MIN_PACED_FEED_COUNT
+                        || !replica.isIndexOlderThan(cursor, ServiceLimits.MAX_VIEW_LAG_NANOS));
         WorkerPool workers = isForeground
                 ? environment.runtime().foregroundWorkers()
                 : environment.runtime().backgroundWorkers();
@@ -248,7 +264,7 @@ final class CatchUpScheduler {
         return mutations.stream().mapToLong(RowMutation::getByteCount).sum();
     }
 
-    private CatchUpReader getOrCreateReader(OutgoingFeed feed) {
+    private CatchUpReader getOrCreateReader(OutgoingFeed feed, ChangeLogCache cache) {
         CatchUpReader reader = readersByFeed.get(feed);
         if (reader == null || !reader.continuesFrom(feed.getViewRanges(), feed.getPosition())) {
             reader = new CatchUpReader(
@@ -257,9 +273,10 @@ final class CatchUpScheduler {
                     feed.getViewRanges(),
                     feed.getPosition(),
                     environment.faults().getChunkSize(CatchUpReader.MAX_CHUNK_ROWS),
-                    maxReaderBytes);
+                    maxReaderBytes,
+                    cache);
             readersByFeed.put(feed, reader);
-            memory.setUsedBytes(readersByFeed.size() * maxReaderBytes);
+            updateUsedBytes();
         }
         return reader;
     }
@@ -267,6 +284,7 @@ final class CatchUpScheduler {
     private void handleResult(OutgoingFeed feed, CatchUpReader.@Nullable Result result, ChunkReservation reservation) {
         if (result instanceof CatchUpReader.Chunk chunk) {
             if (chunk.position().isExact()) {
+                sharedScans.removeFeed(feed);
                 removeReader(feed);
                 oversizedFeeds.remove(feed);
             }

@@ -35,12 +35,15 @@ class CatchUpReaderTest {
     private final TestRange range = new TestRange();
     private final Random random = new Random(3);
     private final List<RowMutation> sentMutations = new ArrayList<>();
+    private final ChangeLogCache cache = new ChangeLogCache();
     private SimulatedStore laggingStore;
     private FeedPosition position;
 
-    @Test
-    void reachesTheResultOfLiveFramesDespiteConcurrentWritesAndNewReaders() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 15_000, 1 << 20})
+    void reachesTheResultOfLiveFramesDespiteConcurrentWritesAndNewReaders(long cacheBytesPerRound) {
         for (int round = 0; round < 300; round++) {
+            cache.limitGrowth(cacheBytesPerRound);
             detachSubscriber();
             applyRandomWrites(1 + random.nextInt(100));
             int maxChunkRows = 1 + random.nextInt(4);
@@ -54,6 +57,7 @@ class CatchUpReaderTest {
             } while (!position.isExact());
             assertSubscriberIsCurrent();
         }
+        assertThat(cache.getByteCount()).isBetween(Math.min(1, cacheBytesPerRound), 300 * cacheBytesPerRound);
     }
 
     @Test
@@ -327,6 +331,6 @@ class CatchUpReaderTest {
     private CatchUpReader createReader(int maxChunkRows, long maxPendingBytes) {
         BitSet viewRanges = BitSet.valueOf(new long[] {1});
         return new CatchUpReader(
-                TestRange.KEYSPACE, TestRange.VIEW_ID, viewRanges, position, maxChunkRows, maxPendingBytes);
+                TestRange.KEYSPACE, TestRange.VIEW_ID, viewRanges, position, maxChunkRows, maxPendingBytes, cache);
     }
 }

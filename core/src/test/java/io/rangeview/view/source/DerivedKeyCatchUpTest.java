@@ -78,7 +78,13 @@ final class DerivedKeyCatchUpTest {
         for (Table view : tables.subList(1, tables.size())) {
             ViewFunction function = new ViewFunction(TABLE, view);
             CatchUpReader reader = new CatchUpReader(
-                    TestRange.KEYSPACE, view.id(), BitSet.valueOf(new long[] {1}), position, 1024, 8 << 20);
+                    TestRange.KEYSPACE,
+                    view.id(),
+                    BitSet.valueOf(new long[] {1}),
+                    position,
+                    1024,
+                    8 << 20,
+                    new ChangeLogCache());
 
             CatchUpReader.Chunk chunk = (CatchUpReader.Chunk) reader.readChunk(range.baseStore, function, List.of());
 
