@@ -1,5 +1,6 @@
 package io.rangeview.raft;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +42,19 @@ final class LeadershipTransfer {
         return deadlineTick != 0 && members.getTickCount() < deadlineTick + replica.options.minElectionTicks();
     }
 
-    /** Starts a transfer to the voter with the longest log, if that reaches {@code minIndex}. */
+    /**
+     * Starts a transfer to the voter with the longest log, if that reaches {@code minIndex}. A new voter is the last choice, because
+     * it may have many entries to apply before it can answer a write.
+     */
     void startTransferToBestVoter(long minIndex) {
-        startTransfer(findBestVoter(minIndex));
+        if (!startTransfer(findBestVoter(minIndex, stream -> !stream.isNewVoter))) {
+            startTransfer(findBestVoter(minIndex, stream -> stream.isNewVoter));
+        }
     }
 
     /** Tells the best voter to campaign, although it may lack entries; a voter with a longer log then takes over. */
     void sendFinalTimeoutNow() {
-        long successorId = target == null ? findBestVoter(0) : target.followerId;
+        long successorId = target == null ? findBestVoter(0, _ -> true) : target.followerId;
         if (successorId != Replica.NO_NODE) {
             replica.output.sendMessage(successorId, new Message.TimeoutNow(replica.getTerm()));
         }
@@ -70,11 +76,11 @@ final class LeadershipTransfer {
         }
     }
 
-    private long findBestVoter(long minIndex) {
+    private long findBestVoter(long minIndex, Predicate<ReplicationStream> filter) {
         long bestId = Replica.NO_NODE;
         long bestIndex = minIndex - 1;
         for (ReplicationStream stream : members.getStreams()) {
-            if (stream.progress.matchIndex.getValue() > bestIndex && canLead(stream)) {
+            if (stream.progress.matchIndex.getValue() > bestIndex && filter.test(stream) && canLead(stream)) {
                 bestId = stream.followerId;
                 bestIndex = stream.progress.matchIndex.getValue();
             }

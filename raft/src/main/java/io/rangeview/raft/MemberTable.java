@@ -40,6 +40,9 @@ final class MemberTable {
         for (ReplicationStream stream : streams) {
             stream.isWitness = membership.witnesses().contains(stream.followerId);
             stream.isFullVoter = membership.isFullVoter(stream.followerId);
+            if (membership.isJoint()) {
+                stream.isNewVoter = !membership.outgoingVoters().contains(stream.followerId);
+            }
         }
         isLeaderFullVoter = membership.isFullVoter(replica.id);
     }

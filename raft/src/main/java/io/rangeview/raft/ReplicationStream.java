@@ -20,6 +20,9 @@ final class ReplicationStream {
     boolean isWitness;
     boolean isFullVoter;
 
+    /** Whether the latest change of the voters in this term has added the member. */
+    boolean isNewVoter;
+
     private final Replica replica;
     private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>();
     private long inflightBytes;

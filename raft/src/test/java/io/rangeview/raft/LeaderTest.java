@@ -181,6 +181,20 @@ class LeaderTest {
     }
 
     @Test
+    void handsOverToAnOldVoterWhenRemovedAlthoughTheNewOneHasALongerLog() {
+        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L)))).isTrue();
+        replica.completeSyncs();
+        acknowledge(3, 2);
+        acknowledge(4, 2);
+        proposeCommands(1, 1);
+        acknowledge(4, 4);
+        acknowledge(3, 3);
+
+        assertThat(replica.takeMessages(3, Message.TimeoutNow.class)).hasSize(1);
+        assertThat(replica.takeMessages(4, Message.TimeoutNow.class)).isEmpty();
+    }
+
+    @Test
     void nominatesVoterWithLongestLogWhenItCloses() {
         proposeCommands(2, 1);
         acknowledge(3, 2);
