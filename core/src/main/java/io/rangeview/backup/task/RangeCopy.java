@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class RangeCopy {
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeCopy.class);
 
-    /** A file of this size, with its overhead, fits one region of a small heap. */
-    private static final int FULL_LAYER_FILE_BYTES = 3 << 20;
+    /** With its overhead, below half a region of a small heap. The allocation of a larger array can start a collection. */
+    private static final int FULL_LAYER_FILE_BYTES = 1792 << 10;
 
     /** Bounds the memory and the time of a restore. */
     private static final int MAX_LAYER_COUNT = 64;
