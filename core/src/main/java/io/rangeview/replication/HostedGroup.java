@@ -112,6 +112,11 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public long getLastIndex() {
+        return node.getLastIndex();
+    }
+
+    @Override
     public long getCommitIndex() {
         return node.getCommitIndex();
     }

@@ -18,6 +18,8 @@ public interface RaftGroup {
 
     long getCommitIndex();
 
+    long getLastIndex();
+
     /** Returns the last membership in the log, committed or not. */
     Membership getMembership();
 

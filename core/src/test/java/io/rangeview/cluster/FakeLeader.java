@@ -105,6 +105,11 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public long getLastIndex() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long getCommitIndex() {
         throw new UnsupportedOperationException();
     }

@@ -77,6 +77,10 @@ public final class RaftNode {
         return log.getCommitIndex();
     }
 
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
     /** Returns the highest index that the log no longer holds. */
     public long getBaseIndex() {
         return log.getBaseIndex();

@@ -182,7 +182,8 @@ class LeaderTest {
 
     @Test
     void handsOverToAnOldVoterWhenRemovedAlthoughTheNewOneHasALongerLog() {
-        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L)))).isTrue();
+        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L))))
+                .isTrue();
         replica.completeSyncs();
         acknowledge(3, 2);
         acknowledge(4, 2);

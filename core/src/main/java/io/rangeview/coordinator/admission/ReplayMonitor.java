@@ -21,6 +21,12 @@ public final class ReplayMonitor {
     /** A range without a majority has no leader, and says nothing about the others. */
     private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /**
+     * For a range with a long replay ahead. When all nodes restart, the first would otherwise take all clients before its peers have
+     * started, and replay under their load.
+     */
+    private static final long LONG_LOG_LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long REPLAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** The limit for entries that were committed during the replay: one batch of apply. */
     private static final int MAX_UNAPPLIED_ENTRIES = 256;
@@ -81,10 +87,13 @@ public final class ReplayMonitor {
             return !replicas.isQuarantined(range);
         }
         RaftGroup group = member.getRaftGroup();
-        if (group.getLeaderId() == ShardRuntime.NO_NODE) {
-            return runtime.getNowNanos() - startNanos < LEADER_TIMEOUT_NANOS;
-        }
         BaseReplica replica = member.getReplica();
+        if (group.getLeaderId() == ShardRuntime.NO_NODE) {
+            boolean hasLongLog =
+                    replica != null && group.getLastIndex() - replica.getAppliedIndex() > MAX_UNAPPLIED_ENTRIES;
+            return runtime.getNowNanos() - startNanos
+                    < (hasLongLog ? LONG_LOG_LEADER_TIMEOUT_NANOS : LEADER_TIMEOUT_NANOS);
+        }
         if (replica == null) {
             return !member.isAwaitingSpace() && !member.isSuspect();
         }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,23 @@ final class NodeReturnTest {
         cluster.getMachine(1).getProcess().kill();
         cluster.runFor(Duration.ofMillis(300));
 
+        assertThat(readiness).isDone();
+    }
+
+    @Test
+    void firstNodeOfARestartedClusterTakesNoClientsBeforeItsReplay() {
+        cluster.waitFor(CompletableFuture.allOf(
+                IntStream.range(0, 1_000).mapToObj(_ -> startWrite(peer, 1)).toArray(CompletableFuture<?>[]::new)));
+        cluster.getMachines().forEach(each -> each.getProcess().kill());
+        machine.start();
+        cluster.waitUntil("the node has started", machine::isRunning);
+        CompletableFuture<Void> readiness = cluster.call(machine, Node::awaitClientReadiness);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(readiness).isNotDone();
+
+        peer.start();
+        cluster.getMachine(1).start();
+        cluster.runFor(Duration.ofSeconds(3));
         assertThat(readiness).isDone();
     }
 
