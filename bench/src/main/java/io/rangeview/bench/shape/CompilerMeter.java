@@ -15,17 +15,17 @@ import java.util.Map;
  * Measures the CPU time of the JIT compiler threads of local JVMs, which shows whether a warm-up was long enough. It
  * reads Linux's {@code /proc}. A thread that cannot be read, for example because it has exited, counts as zero.
  */
-final class CompilerMeter {
+public final class CompilerMeter {
     private final List<ProcessHandle> processes;
     private final Map<Path, Long> startNanosByThread;
 
-    CompilerMeter(List<ProcessHandle> processes) {
+    public CompilerMeter(List<ProcessHandle> processes) {
         this.processes = processes;
         startNanosByThread = readCpuNanosByThread();
     }
 
     /** Returns the CPU time since the construction. */
-    Duration measureCpuTime() {
+    public Duration measureCpuTime() {
         return Duration.ofNanos(readCpuNanosByThread().entrySet().stream()
                 .mapToLong(entry -> entry.getValue() - startNanosByThread.getOrDefault(entry.getKey(), 0L))
                 .sum());
