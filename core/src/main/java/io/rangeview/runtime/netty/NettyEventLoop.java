@@ -110,11 +110,6 @@ public final class NettyEventLoop implements EventLoop {
         execute(() -> pacer.setWorkerPressure(workers::getPressure));
     }
 
-    /** See {@link TurnPacer#isLoopBusy}. Call it on the loop. */
-    boolean isBusy() {
-        return pacer.isLoopBusy();
-    }
-
     /** Returns the loop on which to register this shard's channels. */
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;

@@ -59,7 +59,6 @@ public final class NettyRuntime {
                     loop,
                     failStop);
             loop.setPacingWorkers(foreground);
-            foreground.setBusyLoopDetector(loop::isBusy);
             loops.add(loop);
             pools.add(foreground);
             pools.add(background);

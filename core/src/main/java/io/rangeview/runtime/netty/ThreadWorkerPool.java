@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  *   <li>More threads than CPUs would only delay each other and the event loop. So the limit on active threads exceeds
  *       the CPU count only while they block: if a task has waited for {@link #STALL_NANOS} and a CPU has no runnable
  *       worker, the active threads double.
- *   <li>A busy event loop gets one of the CPUs to itself, until a task misses its deadline.
  * </ul>
  *
  * <p>Invariant: while the queue holds a task, a dispatch or stall check is pending, or all threads are active, or a
@@ -41,9 +39,6 @@ final class ThreadWorkerPool implements WorkerPool {
     private static final long STALL_NANOS = MILLISECONDS.toNanos(1);
 
     private static final long BUSY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
-
-    /** Workers that avoid the CPU of a busy loop do not wait for it, so their durations alone would understate the pressure. */
-    private static final double BUSY_LOOP_CPU_SHARE = 0.5;
 
     /** Limits the effect of one slow task on the average. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
@@ -72,8 +67,6 @@ final class ThreadWorkerPool implements WorkerPool {
     /** A stack, so that the thread with the warmest cache runs next. */
     private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
 
-    private BooleanSupplier busyLoopDetector = () -> false;
-    private boolean isLoopBusy;
     private int activeLimit;
     private long averageTaskNanos;
     private boolean areCpusBusy;
@@ -129,13 +122,6 @@ final class ThreadWorkerPool implements WorkerPool {
         loop.execute(this::dispatchTasks);
     }
 
-    /** The pool calls {@code detector} on the event loop. */
-    void setBusyLoopDetector(BooleanSupplier detector) {
-        synchronized (lock) {
-            busyLoopDetector = detector;
-        }
-    }
-
     /** Waits for the running tasks, and returns whether they all ended. {@link FailStop} must have stopped. */
     boolean awaitTermination(Duration timeout) throws InterruptedException {
         List<Worker> startedWorkers;
@@ -156,11 +142,7 @@ final class ThreadWorkerPool implements WorkerPool {
         List<Worker> activatedWorkers;
         synchronized (lock) {
             isDispatchPending = false;
-            isLoopBusy = busyLoopDetector.getAsBoolean();
             long neededCount = 1 + queue.size() * averageTaskNanos / WORK_NANOS_PER_THREAD;
-            if (activeLimit == cpuCount) {
-                neededCount = Math.min(neededCount, countUsableCpus());
-            }
             activatedWorkers = activateWorkers(neededCount - getActiveCount());
         }
         activatedWorkers.forEach(Worker::wakeThread);
@@ -177,7 +159,7 @@ final class ThreadWorkerPool implements WorkerPool {
             isStallCheckPending = false;
             int neededCount = getActiveCount() == 0 ? 1 : 0;
             areCpusBusy = runnableCount == cpuCount;
-            if (runnableCount >= countUsableCpus()) {
+            if (areCpusBusy) {
                 activeLimit = Math.max(cpuCount, activeLimit - 1);
             } else if (!stalledWorkers.isEmpty()) {
                 neededCount = stalledWorkers.size();
@@ -220,14 +202,6 @@ final class ThreadWorkerPool implements WorkerPool {
         return activatedWorkers;
     }
 
-    private int countUsableCpus() {
-        QueuedTask nextTask = queue.peek();
-        boolean isCpuReserved = cpuCount > 1
-                && isLoopBusy
-                && (nextTask == null || System.nanoTime() - nextTask.deadlineNanos() < STALL_NANOS);
-        return isCpuReserved ? cpuCount - 1 : cpuCount;
-    }
-
     private int getActiveCount() {
         return workers.size() - idleWorkers.size();
     }
@@ -237,8 +211,7 @@ final class ThreadWorkerPool implements WorkerPool {
         synchronized (lock) {
             if (previousTaskNanos > 0) {
                 averageTaskNanos += (Math.min(previousTaskNanos, MAX_SAMPLE_NANOS) - averageTaskNanos) / 16;
-                double availableCpuCount = cpuCount - (isLoopBusy ? BUSY_LOOP_CPU_SHARE : 0);
-                pressureMeter.recordTask((long) (previousTaskNanos / availableCpuCount * cpuCount), System.nanoTime());
+                pressureMeter.recordTask(previousTaskNanos, System.nanoTime());
             }
             QueuedTask task = getActiveCount() > activeLimit ? null : queue.poll();
             if (task == null) {

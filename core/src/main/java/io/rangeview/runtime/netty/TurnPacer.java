@@ -21,9 +21,6 @@ final class TurnPacer {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
     private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
-
-    /** The rate at which a loop takes about half of a CPU. */
-    private static final double BUSY_MESSAGES_PER_SECOND = 90_000;
     /** The group messages and frames of an entry share their messages with other entries, the more so the longer the turns are. */
     private static final long MESSAGES_PER_ENTRY = 4;
 
@@ -36,7 +33,6 @@ final class TurnPacer {
     private long windowMessageCount;
     private long intervalNanos;
     private long turnStartNanos;
-    private boolean isLoopBusy;
 
     TurnPacer(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -65,7 +61,6 @@ final class TurnPacer {
             double messagesPerSecond = windowMessageCount * 1e9 / elapsedNanos;
             double load = (messagesPerSecond * sizeFactor - UNPACED_MESSAGES_PER_SECOND)
                     / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
-            isLoopBusy = messagesPerSecond >= BUSY_MESSAGES_PER_SECOND;
             double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
             intervalNanos = (long) (fraction * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
             windowStartNanos = nowNanos;
@@ -77,10 +72,5 @@ final class TurnPacer {
     long getDelayNanos(long nowNanos) {
         long delayNanos = intervalNanos == 0 ? 0 : intervalNanos - (nowNanos - turnStartNanos);
         return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
-    }
-
-    /** Returns whether the loop needs a CPU of its own. */
-    boolean isLoopBusy() {
-        return isLoopBusy;
     }
 }

@@ -11,9 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -73,29 +71,5 @@ class ThreadWorkerPoolTest {
         assertThat(completions).containsExactly("overdue", "urgent", "recent");
         failStop.stopTasks();
         assertThat(pool.awaitTermination(Duration.ofSeconds(30))).isTrue();
-    }
-
-    @Test
-    void usesTheCpuOfABusyLoopOnceATaskMissesItsDeadline() throws Exception {
-        FailStop failStop = new FailStop(_ -> {});
-        NettyEventLoop loop = new NettyEventLoop("test", SocketProvider.createPortable(), failStop);
-        ThreadWorkerPool pool = new ThreadWorkerPool("test", 16, 2, ThreadPriority.FOREGROUND, loop, failStop);
-        pool.setBusyLoopDetector(() -> true);
-        AtomicBoolean hasSecondTaskRun = new AtomicBoolean();
-        CompletableFuture<Void> firstTask = new CompletableFuture<>();
-
-        pool.run(
-                () -> {
-                    while (!hasSecondTaskRun.get()) {
-                        Thread.onSpinWait();
-                    }
-                },
-                () -> firstTask.complete(null));
-        pool.run(() -> hasSecondTaskRun.set(true), () -> {});
-
-        assertThat(firstTask).succeedsWithin(Duration.ofSeconds(30));
-        failStop.stopTasks();
-        loop.startShutdown().await();
-        assertThat(pool.awaitTermination(Duration.ofSeconds(20))).isTrue();
     }
 }

@@ -48,17 +48,6 @@ class TurnPacerTest {
         assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(250_000);
     }
 
-    @Test
-    void reportsABusyLoopOnlyAtAHighMessageRate() {
-        pacer.setNodeCount(300);
-        pacer.setWorkerPressure(() -> 1);
-        finishWindow(1, 5000);
-        assertThat(pacer.isLoopBusy()).isFalse();
-
-        finishWindow(2, 10_000);
-        assertThat(pacer.isLoopBusy()).isTrue();
-    }
-
     private void finishWindow(int windowNumber, int messageCount) {
         for (int index = 0; index < messageCount; index++) {
             pacer.recordMessage();
