@@ -37,17 +37,21 @@ public final class Connectivity {
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadata;
     private final LongPredicate isInFullService;
+    private final LongPredicate isLinkUntested;
     private final Long2ObjectHashMap<Link> linksByPeerId = new Long2ObjectHashMap<>();
     private boolean hasMajority = true;
     private long majorityLossNanos;
     private boolean isIsolated;
     private volatile boolean shouldShedClients;
 
+    /** @param isLinkUntested whether no large message is known to have reached a peer since its return */
     public Connectivity(
             ShardRuntime runtime,
             Transport transport,
             Supplier<ClusterMetadata> metadata,
-            LongPredicate isInFullService) {
+            LongPredicate isInFullService,
+            LongPredicate isLinkUntested) {
+        this.isLinkUntested = isLinkUntested;
         this.isInFullService = isInFullService;
         this.runtime = runtime;
         this.transport = transport;
@@ -75,8 +79,7 @@ public final class Connectivity {
     /** Returns true for this node too. */
     public boolean hasWorkingLink(long nodeId) {
         Link link = linksByPeerId.get(nodeId);
-        return transport.isReachable(nodeId)
-                && (link == null || runtime.getNowNanos() - link.changeNanos >= link.requiredUptimeNanos);
+        return transport.isReachable(nodeId) && (link == null || isLinkStable(nodeId, link));
     }
 
     /** Returns whether {@code predicate} holds for the ids of over half of the active members, or there are none. */
@@ -106,6 +109,12 @@ public final class Connectivity {
         }
         isIsolated = !hasMajority && runtime.getNowNanos() - majorityLossNanos >= ISOLATION_DELAY_NANOS;
         shouldShedClients = isIsolated && !transport.getReachablePeers().isEmpty() && !canServeAnyRange();
+    }
+
+    private boolean isLinkStable(long peerId, Link link) {
+        long uptimeNanos = runtime.getNowNanos() - link.changeNanos;
+        return uptimeNanos >= STABLE_UPTIME_NANOS
+                || (uptimeNanos >= link.requiredUptimeNanos && !(link.followsOutage && isLinkUntested.test(peerId)));
     }
 
     private boolean canServeAnyRange() {

@@ -41,6 +41,7 @@ public final class NodeHealth {
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
     private final LongHashSet lostPeerIds = new LongHashSet();
+    private final Long2LongHashMap paddedPingNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
     private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
@@ -79,6 +80,11 @@ public final class NodeHealth {
     /** Returns whether no peer has sent a ping or a reply for a whole round, although some still count as reachable. */
     public boolean areAllPeersSilent() {
         return areAllPeersSilent;
+    }
+
+    /** Returns whether {@code peerId} has yet to answer the padded ping that it was sent when it last returned. */
+    public boolean isPaddedPingUnanswered(long peerId) {
+        return paddedPingNanosByPeerId.containsKey(peerId);
     }
 
     /** Returns the duration of the last {@link QueueProbe}. */
@@ -152,8 +158,10 @@ public final class NodeHealth {
     private void handleReachabilityChange(long peerId, boolean isReachable) {
         if (!isReachable) {
             lostPeerIds.add(peerId);
+            paddedPingNanosByPeerId.remove(peerId);
         } else if (lostPeerIds.remove(peerId)) {
             var ping = new HealthMessage(HealthMessage.Kind.PING, runtime.getNowNanos(), delayNanos);
+            paddedPingNanosByPeerId.put(peerId, ping.pingNanos());
             transport.send(peerId, Channel.HEALTH, writer -> {
                 ping.writeTo(writer);
                 writer.writeRaw(new byte[PING_PADDING_BYTES]);
@@ -178,6 +186,9 @@ public final class NodeHealth {
         long elapsedNanos = runtime.getNowNanos() - reply.pingNanos();
         if (elapsedNanos < 0) {
             return;
+        }
+        if (isPaddedPingUnanswered(senderId) && reply.pingNanos() - paddedPingNanosByPeerId.get(senderId) >= 0) {
+            paddedPingNanosByPeerId.remove(senderId);
         }
         distances.recordRoundTrip(senderId, elapsedNanos, runtime.getNowNanos());
         long excessNanos = elapsedNanos - distances.getDistanceNanos(senderId);

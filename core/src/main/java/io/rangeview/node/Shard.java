@@ -140,7 +140,6 @@ final class Shard {
         this.loads = new LoadDirectory(runtime, transport);
         this.metadata = metadataService.getMetadata();
         this.raftHost = raftHost;
-        this.connectivity = new Connectivity(runtime, transport, this::getMetadata, loads::isInFullService);
         this.disk = environment.disk();
         this.diskAdmission = new DiskAdmission(runtime, transport, disk, this::getMetadata);
         raftHost.setAppendPolicy(diskAdmission::mayAppend);
@@ -163,6 +162,8 @@ final class Shard {
                 distances,
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listMembers()));
+        this.connectivity = new Connectivity(
+                runtime, transport, this::getMetadata, loads::isInFullService, health::isPaddedPingUnanswered);
         this.feedSource = new FeedSource(
                 new SourceEnvironment(
                         runtime, maintenanceBudget, shared.faults(), shared.counters(), shared.chunkPermits()),

@@ -212,6 +212,16 @@ final class NodeReturnTest {
     }
 
     @Test
+    void refusesWritesUntilItsReturnedLinksHavePassedTheLargeMessage() {
+        isolateMachine(Duration.ofSeconds(3));
+        network.blockChannel(Channel.HEALTH);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(getDatabase(machine).isReachable(peer.getDisk().getNodeId())).isTrue();
+        assertRefusedAtOnce(startWrite(machine, 1));
+    }
+
+    @Test
     void servesAtOnceAfterAllLinksHaveFlapped() {
         for (int cycle = 0; cycle < 2; cycle++) {
             network.isolate(peer.getAddress());
