@@ -35,6 +35,16 @@ write that preceded that batch. A committed part that passed a stalled one could
 | A passed write moves behind all lower parts | Starves under a stream of failing conditions, and needs stored state |
 | A part waits while a write to its rows is queued before a lower part | Chosen. It still waits only for lower ranks |
 
+**A predecessor that is not prepared everywhere.** Seed 1102 of `large_mixed` was serializable, but against real time. Batch P was prepared in one partition and delayed in another. Batch T ranked above it,
+committed, and was seen in a third. A later read of P's delayed partition found no intent, and P then kept its low rank. The belief that agreed ranks follow real time was wrong.
+
+| Option | Verdict |
+| --- | --- |
+| Every part votes for its leader's time | Every batch needs a confirmation, and the order holds only while clocks differ by less than a commit takes |
+| T waits until its lower parts are decided | Needs no clock, but the batches of a partition then run one after the other, and an unavailable home range blocks its other rows. `batchOnOtherRowsPassesAStalledPartAndItsWaiters` forbids that |
+| Commit the contended part first | Covers only a batch with one such part |
+| T waits for that, or until 60 ms after its rank; a prepare that is 25 ms late votes for the leader's time; a read waits for prepares that were proposed 10 ms ago | Chosen. The waits of a busy partition overlap. It holds while cluster times differ by at most 25 ms; a larger margin costs the same in latency |
+
 **The time of a batch.** A batch kept the time of its start, also where it followed a later write. A [late write](overtaken-writes.md) of that write's client compares
 times, so it took the batch for older than its overtake, and replaced the batch's value in one partition. A part that follows a later time now votes for the leader's, and a queued write
 takes a time before the parts behind it. Always taking the leader's time would cost every batch a confirmation.

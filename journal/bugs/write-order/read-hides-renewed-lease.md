@@ -9,7 +9,7 @@ A condition tests expiry at the time of its proposal. A read tests it at its own
 
 ## Fix
 
-A leader answers a read index only once the conditional writes of earlier seconds are committed (`ExpiryBarrier`). That also
+A leader answers a read index only once the conditional writes of earlier seconds are committed (`ReadBarrier`). That also
 covers the proofs of views. It allows for a coordinator's cluster time that is 100 ms ahead.
 
 The order still relies on the cluster time: a leader that is behind by more than the read's round trip could accept a renewal

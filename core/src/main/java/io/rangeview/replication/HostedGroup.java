@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import java.util.concurrent.TimeUnit;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryLoad;
@@ -33,7 +34,11 @@ final class HostedGroup implements RaftGroup {
     private final StateMachineNotifier notifier;
     private final CommittedEntryLoader loader;
     private final RaftNode node;
-    private final ExpiryBarrier expiryBarrier = new ExpiryBarrier();
+
+    /** Without it, a read could hide a value that an earlier entry then finds live. */
+    private final ReadBarrier expiryBarrier = new ReadBarrier(TimeUnit.SECONDS.toMicros(1), TimeUnit.MILLISECONDS.toMicros(100));
+
+    private final ReadBarrier prepareBarrier = new ReadBarrier(PREPARE_BARRIER_MICROS, 0);
     private final QuorumWait quorumWait;
     private long appliedIndex;
     private long durableIndex;
@@ -80,7 +85,7 @@ final class HostedGroup implements RaftGroup {
         node.setFailureDetector(host.availability()::hasFailed);
         node.setDiskStallDetector(host.availability()::isDiskStalled);
         node.setReadBarrier(
-                () -> expiryBarrier.getIndex(host.runtime().clusterClock().getTimeMicros()));
+                this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
         node.setReturnDetector(
                 nodeId -> host.isDiskNeverRestored() || host.availability().isRestarting(nodeId));
@@ -184,6 +189,16 @@ final class HostedGroup implements RaftGroup {
     @Override
     public void addExpiryBarrier(long index, long timeMicros) {
         expiryBarrier.addEntry(index, timeMicros);
+    }
+
+    @Override
+    public void addPrepareBarrier(long index, long timeMicros) {
+        prepareBarrier.addEntry(index, timeMicros);
+    }
+
+    private long getReadBarrierIndex() {
+        long nowMicros = host.runtime().clusterClock().getTimeMicros();
+        return Math.max(expiryBarrier.getIndex(nowMicros), prepareBarrier.getIndex(nowMicros));
     }
 
     @Override

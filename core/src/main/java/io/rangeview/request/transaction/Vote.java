@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditionMicros the latest time at which a condition may read the part's cells without seeing it, or 0
  * @param currentRows the rows on which the part's conditions failed
  * @param isFenced whether the home range stored no intent, because it accepts only an initial rank of at least {@code rank}
+ * @param predecessorCount how many undecided parts of the partition have a lower rank
  */
 public record Vote(
         long rank,
@@ -21,13 +22,13 @@ public record Vote(
         long overtakeMicros,
         long conditionMicros,
         @Nullable ReadResult currentRows,
-        boolean isFenced) {
+        boolean isFenced, int predecessorCount) {
     public static Vote createFenced(long minInitialRank) {
-        return new Vote(minInitialRank, 0, Position.NOT_OVERTAKEN, 0, null, true);
+        return new Vote(minInitialRank, 0, Position.NOT_OVERTAKEN, 0, null, true, 0);
     }
 
-    public static Vote create(Position position, @Nullable ReadResult currentRows) {
-        return new Vote(position.rank(), position.timeMicros(), Position.NOT_OVERTAKEN, 0, currentRows, false);
+    public static Vote create(Position position, @Nullable ReadResult currentRows, int predecessorCount) {
+        return new Vote(position.rank(), position.timeMicros(), Position.NOT_OVERTAKEN, 0, currentRows, false, predecessorCount);
     }
 
     /** Returns the vote that satisfies both, without rows. */
@@ -38,7 +39,7 @@ public record Vote(
                 Math.min(overtakeMicros, other.overtakeMicros),
                 Math.max(conditionMicros, other.conditionMicros),
                 null,
-                isFenced || other.isFenced);
+                isFenced || other.isFenced, Math.max(predecessorCount, other.predecessorCount));
     }
 
     public ReadResult toResult() {
@@ -47,7 +48,7 @@ public record Vote(
                 .writeLong(timeMicros)
                 .writeLong(overtakeMicros)
                 .writeVarLong(conditionMicros)
-                .writeBoolean(isFenced)
+                .writeBoolean(isFenced).writeVarLong(predecessorCount)
                 .writeNullableBytes(currentRows == null ? null : currentRows.rows());
         return new ReadResult(currentRows == null ? 0 : currentRows.rowCount(), writer.toByteArray(), null, List.of());
     }
@@ -59,8 +60,9 @@ public record Vote(
         long overtakeMicros = reader.readLong();
         long conditionMicros = reader.readVarLong();
         boolean isFenced = reader.readBoolean();
+        int predecessorCount = reader.readVarInt();
         byte[] rows = reader.readNullableBytes();
         ReadResult currentRows = rows == null ? null : new ReadResult(result.rowCount(), rows, null, List.of());
-        return new Vote(rank, timeMicros, overtakeMicros, conditionMicros, currentRows, isFenced);
+        return new Vote(rank, timeMicros, overtakeMicros, conditionMicros, currentRows, isFenced, predecessorCount);
     }
 }

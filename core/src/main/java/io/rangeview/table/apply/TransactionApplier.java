@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.table.transaction.PredecessorWait;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -39,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * WriteApplier}, each method returns the one outcome that its entry records. A request that can be repeated gets an unrecorded one.
  */
 final class TransactionApplier {
-    /** A transaction that started earlier takes the leader's time. */
-    private static final long MAX_START_AGE_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
-
     private final WriteStages.Context context;
     private final RangeState state;
     private final IntentTable intents;
@@ -173,7 +171,7 @@ final class TransactionApplier {
                 command.refusedViewRanges(),
                 uncertaintySeconds,
                 position);
-        Vote vote = Vote.create(position, null);
+        Vote vote = Vote.create(position, null, 0);
         if (write.conditions() == null) {
             WriteResult result = WriteStages.decideWrite(context, check);
             if (!(result instanceof WriteResult.Unedited passed)) {
@@ -193,7 +191,7 @@ final class TransactionApplier {
         long nowMicros = state.getLeaderTimeMicros();
         // An earlier read may have seen a value expire by now, and so must the conditions.
         boolean takesLeaderTime =
-                prepare.write().conditions() != null || prepare.startMicros() < nowMicros - MAX_START_AGE_MICROS;
+                prepare.write().conditions() != null || prepare.startMicros() < nowMicros - PredecessorWait.MAX_START_AGE_MICROS;
         long rank = Math.max(
                 Math.max(prepare.partId().transactionId().initialRank(), takesLeaderTime ? nowMicros : 0),
                 intents.getNextRank(PartitionToken.fromWrite(prepare.write())));
@@ -282,7 +280,7 @@ final class TransactionApplier {
         WriteOutcome outcome = requireNonNull(writes.storeResult(check, result));
         context.rowDependentIds().add(id);
         ReadResult currentRows = result instanceof WriteResult.ConditionsFailed failed ? failed.currentRows() : null;
-        return outcome.failure() != null ? outcome : createOutcome(id, Vote.create(position, currentRows));
+        return outcome.failure() != null ? outcome : createOutcome(id, Vote.create(position, currentRows, getQueue(part).countPredecessors(part)));
     }
 
     private @Nullable WriteOutcome applyQueuedWrite(Intent intent, PartitionWrite write) {

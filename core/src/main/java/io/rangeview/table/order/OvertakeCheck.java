@@ -278,7 +278,7 @@ public final class OvertakeCheck {
                         findOvertakeMicros(),
                         findConditionMicros(earlierWrites),
                         null,
-                        false)
+                        false, 0)
                 .toResult();
     }
 

@@ -173,6 +173,9 @@ public final class WriteProposer {
             if (write.mayTestExpiry()) {
                 replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
             }
+            if (write.kind() == WriteKind.PREPARE) {
+                replica.getRaftGroup().addPrepareBarrier(index, timeMicros);
+            }
             replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());
         }
     }

@@ -2,6 +2,7 @@ package io.rangeview.table.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongSupplier;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
@@ -45,8 +46,9 @@ final class TransactionAttempt {
     private final Map<Integer, Integer> rangesByLockedPart = new TreeMap<>();
 
     private final Map<Integer, Long> ranksByPart = new TreeMap<>();
+    private final Map<Integer, Integer> predecessorCountsByPart = new TreeMap<>();
     private final SortedMap<Integer, ConditionResult> failuresByPart = new TreeMap<>();
-    private Vote mergedVote = new Vote(0, 0, Position.NOT_OVERTAKEN, 0, null, false);
+    private Vote mergedVote = new Vote(0, 0, Position.NOT_OVERTAKEN, 0, null, false, 0);
     private @Nullable RequestException failure;
     private boolean isHomeVotePending = true;
     private long minInitialRank;
@@ -60,17 +62,17 @@ final class TransactionAttempt {
         this.ranges = ranges;
     }
 
-    CompletableFuture<ConditionalBatchResult> runAttempt(long startMicros, EventLoop loop) {
+    CompletableFuture<ConditionalBatchResult> runAttempt(long startMicros, EventLoop loop, LongSupplier timeSupplier) {
         loop.execute(() -> loop.schedule(HOME_VOTE_TIMEOUT_NANOS, this::abortIfHomeVoteIsPending));
         List<Integer> partIndexes = IntStream.range(0, parts.size()).boxed().toList();
         return collectVotes(
                         partIndexes,
                         TransactionFinisher.MAX_PARALLEL_REQUESTS,
                         index -> new TransactionRequest.Prepare(new PartId(id, index), startMicros, parts.get(index)))
-                .thenCompose(_ -> confirmRank(partIndexes))
+                .thenCompose(_ -> confirmRank(partIndexes.stream().filter(this::needsConfirmation).toList()))
                 .thenCompose(_ -> {
                     SortedMap<Integer, ConditionResult> failures = getFailures();
-                    return failures.isEmpty() ? commitTransaction() : rejectTransaction(failures);
+                    return failures.isEmpty() ? awaitPredecessors(loop, timeSupplier).thenCompose(_ -> commitTransaction()) : rejectTransaction(failures);
                 });
     }
 
@@ -87,10 +89,28 @@ final class TransactionAttempt {
         Vote vote = getMergedVote();
         Position position = new Position(vote.rank(), vote.timeMicros());
         return collectVotes(
-                partIndexes.stream().filter(this::needsConfirmation).toList(),
+                partIndexes,
                 // The vote of a part with conditions waits for the confirmations of other transactions.
                 parts.getFirst().conditions() == null ? TransactionFinisher.MAX_PARALLEL_REQUESTS : parts.size(),
                 index -> new TransactionRequest.Confirm(new PartId(id, index), position));
+    }
+
+    private CompletableFuture<Void> awaitPredecessors(EventLoop loop, LongSupplier timeSupplier) {
+        return new PredecessorWait(
+                        loop,
+                        timeSupplier,
+                        getMergedVote().rank(),
+                        this::getMaxPredecessorCount,
+                        parts.getFirst().conditions() == null ? () -> confirmRank(listPartsWithPredecessors()) : null)
+                .awaitPredecessors();
+    }
+
+    private synchronized int getMaxPredecessorCount() {
+        return predecessorCountsByPart.isEmpty() ? 0 : Collections.max(predecessorCountsByPart.values());
+    }
+
+    private synchronized List<Integer> listPartsWithPredecessors() {
+        return List.copyOf(predecessorCountsByPart.keySet());
     }
 
     private synchronized boolean needsConfirmation(int partIndex) {
@@ -135,6 +155,7 @@ final class TransactionAttempt {
         } else {
             rangesByLockedPart.put(partIndex, ranges.get(partIndex));
             ranksByPart.put(partIndex, vote.rank());
+            predecessorCountsByPart.compute(partIndex, (_, _) -> vote.predecessorCount() == 0 ? null : vote.predecessorCount());
             mergedVote = mergedVote.mergeVote(vote);
             resultBytes += vote.currentRows() == null ? 0 : vote.currentRows().rows().length;
             if (resultBytes > MAX_RESULT_BYTES) {

@@ -80,7 +80,7 @@ public final class TransactionCoordinator {
                 ? new LeaseRenewingSender(sender, id, timeSupplier)
                 : sender;
         TransactionAttempt attempt = new TransactionAttempt(attemptSender, id, parts, ranges);
-        return attempt.runAttempt(startMicros, loop)
+        return attempt.runAttempt(startMicros, loop, timeSupplier)
                 .exceptionallyCompose(failure -> attemptNumber < MAX_ATTEMPT_COUNT
                                 && RequestException.hasCode(
                                         TransactionAttempt.getCause(failure), RequestException.Code.BATCH_ABORTED)

@@ -34,6 +34,8 @@
  *   <li>T4. A committed part is applied, once, without limits or refusals.
  *   <li>T5. Nothing unfinished is evicted. Beyond the limits of the {@link io.rangeview.table.transaction.IntentTable}, a prepare is
  *       {@code Overloaded}.
+ *   <li>T6. A transaction commits only once all that precede it have stored all their intents ({@link
+ *       io.rangeview.table.transaction.PredecessorWait}). So a read that starts after it was seen also waits for those.
  * </ul>
  *
  * <h2>Other work</h2>

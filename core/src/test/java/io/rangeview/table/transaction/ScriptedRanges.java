@@ -63,6 +63,7 @@ final class ScriptedRanges implements TransactionSender {
     private final Map<WriteId, Message> unansweredMessages = new HashMap<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final List<Timer> timers = new ArrayList<>();
+    private final List<Timer> predecessorTimers = new ArrayList<>();
     private final EventLoop loop = new ScriptedLoop();
     private final TransactionCoordinator coordinator =
             new TransactionCoordinator(COORDINATOR_ID, 0, LAYOUT, loop, this::getCoordinatorMicros, this);
@@ -142,11 +143,15 @@ final class ScriptedRanges implements TransactionSender {
         deliverAll(_ -> true);
     }
 
-    /** Also delivers the matching requests that follow from these. */
+    /** Also delivers the matching requests that follow from these, and advances the time through each {@link PredecessorWait}. */
     void deliverAll(Predicate<Message> filter) {
         runTasks();
-        while (messages.stream().anyMatch(filter)) {
-            deliverMessage(findMessage(filter));
+        while (messages.stream().anyMatch(filter) || hasPredecessorTimer()) {
+            if (messages.stream().anyMatch(filter)) {
+                deliverMessage(findMessage(filter));
+            } else {
+                runPredecessorTimer();
+            }
         }
     }
 
@@ -260,6 +265,17 @@ final class ScriptedRanges implements TransactionSender {
         }
     }
 
+    boolean hasPredecessorTimer() {
+ return !predecessorTimers.isEmpty();
+}
+
+    void runPredecessorTimer() {
+                Timer timer = predecessorTimers.removeFirst();
+                nowMicros = Math.max(nowMicros, TimeUnit.NANOSECONDS.toMicros(timer.dueNanos()));
+                timer.task().run();
+                runTasks();
+    }
+
     private void runTasks() {
         while (!delaysSteps && !tasks.isEmpty()) {
             tasks.removeFirst().run();
@@ -319,7 +335,8 @@ final class ScriptedRanges implements TransactionSender {
 
         @Override
         public void schedule(long delayNanos, Runnable task) {
-            timers.add(new Timer(getNowNanos() + delayNanos, task));
+            boolean isPredecessorWait = TimeUnit.NANOSECONDS.toMicros(delayNanos) <= PredecessorWait.MAX_WAIT_MICROS;
+            (isPredecessorWait ? predecessorTimers : timers).add(new Timer(getNowNanos() + delayNanos, task));
         }
 
         @Override

@@ -12,6 +12,7 @@ import static io.rangeview.table.transaction.TestWrites.requireDepot;
 import static io.rangeview.table.transaction.TestWrites.setDepot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
@@ -169,6 +170,31 @@ final class TransactionTest {
 
         assertThat(read).isCompleted();
         assertThat(read.join()).as("rows of the read").isNotEqualTo("first write");
+    }
+
+    @Test
+    void batchWithADelayedPrepareFollowsOneThatWasVisibleBefore() {
+        assertOrderAfterDelayedPrepare(PredecessorWait.MAX_CLOCK_DIFFERENCE_MICROS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[last batch on the shared row]")
+    void batchWithADelayedPrepareFollowsOneThatWasVisibleBeforeAlthoughClocksDiffer() {
+        assertOrderAfterDelayedPrepare(500_000);
+    }
+
+    private void assertOrderAfterDelayedPrepare(long coordinatorOffsetMicros) {
+        ranges.coordinatorOffsetMicros = coordinatorOffsetMicros;
+        ranges.startTransaction(setDepot(0, "delayed"), setDepot(2, "delayed"));
+        ranges.deliverAll(isInRange(0));
+        ranges.startTransaction(setDepot(1, "visible"), setDepot(0, "visible"));
+        ranges.deliverAll(isOfAttempt(1));
+        assertThat(ranges.readValue(1, STOP, DEPOT)).isEqualTo("visible");
+        assertThat(ranges.getIntents(2).hasIntents()).as("whether a read of range 2 waits").isFalse();
+
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP, DEPOT)).as("last batch on the shared row").isEqualTo("delayed");
     }
 
     @Test
