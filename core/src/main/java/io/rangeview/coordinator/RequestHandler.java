@@ -157,7 +157,7 @@ final class RequestHandler {
             return;
         }
         replica.getIntents()
-                .awaitCommittableParts(
+                .awaitParts(
                         tableId -> replica.isPlanStale(tableId, version - 1),
                         isDrained -> callback.accept(
                                 isDrained ? Reply.DONE : Reply.createUnavailable("it has an unfinished logged batch")));

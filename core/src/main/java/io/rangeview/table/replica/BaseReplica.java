@@ -329,7 +329,7 @@ public final class BaseReplica {
                 return;
             }
             // An intent at the read index may have been applied by an entry that is not verified yet.
-            intents.awaitCommittableParts(tableId -> !schema.getViewsOf(tableId).isEmpty(), isApplied -> {
+            intents.awaitParts(tableId -> !schema.getViewsOf(tableId).isEmpty(), isApplied -> {
                 if (isApplied) {
                     verifier.awaitVerified(lastIntentChangeIndex, callback);
                 } else {

@@ -165,10 +165,9 @@ public final class IntentMonitor {
         addWaiter(indexes, isBlocking, callback);
     }
 
-    /** Waits for the current parts in the tables that {@code tableFilter} selects, if another range may have applied their transactions. */
-    public void awaitCommittableParts(IntPredicate tableFilter, Consumer<Boolean> callback) {
+    /** Waits for the current parts in the tables that {@code tableFilter} selects. Another range may have applied their transactions, or later ones. */
+    public void awaitParts(IntPredicate tableFilter, Consumer<Boolean> callback) {
         Predicate<Intent> isBlocking = intent -> (intent.isUndecided() || intent.getStage() == Stage.COMMITTED)
-                && !intent.awaitsEvaluation()
                 && tableFilter.test(intent.partition().tableId())
                 && !replica.isDamaged(intent.partition().tableId());
         addWaiter(listIndexes(isBlocking), isBlocking, callback);

@@ -168,6 +168,7 @@ final class ReplicaFaults {
     /** The skip happens at an unknown later time, so it is the run's last loss. */
     void skipWrite(Machine machine) {
         if (beginLoss("skip a write on " + machine)) {
+            cluster.countEvent("write_skip");
             machine.skipWrite();
             Machine arbiter = cluster.drawMachine();
             if (!arbiter.equals(machine) && simulator.drawBoolean(0.3)) {

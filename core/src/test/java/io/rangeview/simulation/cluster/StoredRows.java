@@ -129,7 +129,7 @@ public final class StoredRows {
             RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
             List<Machine> holders = findHolders(cluster, metadata, range);
             List<List<String>> changeLogs = holders.stream()
-                    .map(machine -> listRowChanges(new ChangeLog(getStore(machine, false), keyspace)))
+                    .map(machine -> listRowChanges(new ChangeLog(getStore(machine, false), keyspace), cluster.getEventCounts().containsKey("write_skip")))
                     .toList();
             if (changeLogs.stream().distinct().count() > 1) {
                 throw new AssertionError("the change logs of range " + range + " differ on " + holders + ": "
@@ -181,7 +181,7 @@ public final class StoredRows {
      * Describes each entry that changed rows. Replicas batch differently, so records overlap where an incremental
      * snapshot starts; only copies of an entry that are equal count as one.
      */
-    private static List<String> listRowChanges(ChangeLog changeLog) {
+    private static List<String> listRowChanges(ChangeLog changeLog, boolean hasInjectedSkip) {
         Set<String> changes = new TreeSet<>();
         try (StoreIterator records = changeLog.openIterator(0, false)) {
             while (records.next()) {
@@ -190,7 +190,7 @@ public final class StoredRows {
                     EntryChanges entry = record.getEntry(index);
                     if (!entry.rowChanges().isEmpty()) {
                         changes.add("index " + index + " with hash "
-                                + Arrays.hashCode(hideHarmlessSkip(entry).toBytes()));
+                                + Arrays.hashCode((hasInjectedSkip ? hideHarmlessSkip(entry) : entry).toBytes()));
                     }
                 }
             }

@@ -292,7 +292,9 @@ final class TransactionClients {
                 "filler rows",
                 database -> database.write(write),
                 _ -> cluster.countEvent("filler_rows"),
-                failure -> isStalePlan(failure, write.tableId(), write.schemaVersion()));
+                // As for other writes to this partition, a delete of several steps can refuse it.
+                failure -> (failure.getKind() == RequestException.Kind.OVERLOADED && failure.getMessage().contains("an earlier delete"))
+                        || isStalePlan(failure, write.tableId(), write.schemaVersion()));
     }
 
     private void readPartition(Machine machine, Schema schema, RowId partition) {

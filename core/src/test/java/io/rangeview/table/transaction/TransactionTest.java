@@ -363,17 +363,17 @@ final class TransactionTest {
     }
 
     @Test
-    void proofWaitsForAPartOnlyIfItsTransactionMayHaveCommitted() {
+    void proofWaitsForAPartBeforeAndAfterItsConditionsAreTested() {
         ranges.startTransaction(requireDepot(setDepot(0, "a"), null), setDepot(1, "a"));
         ranges.deliverAll(isRequest(Prepare.class));
         List<String> depots = new ArrayList<>();
-        ranges.getMonitor(1).awaitCommittableParts(_ -> true, _ -> depots.add(ranges.readValue(1, STOP, DEPOT)));
+        ranges.getMonitor(1).awaitParts(_ -> true, _ -> depots.add(ranges.readValue(1, STOP, DEPOT)));
         ranges.deliverAll(isRequest(Confirm.class));
-        ranges.getMonitor(1).awaitCommittableParts(_ -> true, _ -> depots.add(ranges.readValue(1, STOP, DEPOT)));
+        ranges.getMonitor(1).awaitParts(_ -> true, _ -> depots.add(ranges.readValue(1, STOP, DEPOT)));
 
         ranges.deliverAll();
 
-        assertThat(depots).containsExactly(null, "a");
+        assertThat(depots).containsExactly("a", "a");
     }
 
     @Test
