@@ -45,6 +45,8 @@ committed, and was seen in a third. A later read of P's delayed partition found 
 | Commit the contended part first | Covers only a batch with one such part |
 | T waits for that, or until 60 ms after its rank; a prepare that is 25 ms late votes for the leader's time; a read waits for prepares that were proposed 10 ms ago | Chosen. The waits of a busy partition overlap. It holds while cluster times differ by at most 25 ms; a larger margin costs the same in latency |
 
+The first version awaited each repeated vote, so a lost one stopped a batch that had all its votes. Repeated votes can now only shorten the wait.
+
 Seed 5087 of `witness_mixed` then showed the same cycle through a `SERIAL` view read. A proof did not wait for a part with untested conditions, because that cannot have committed; but a batch that follows it can have.
 A proof now waits for every part.
 

@@ -1,6 +1,5 @@
 package io.rangeview.replication;
 
-import java.util.concurrent.TimeUnit;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryLoad;
@@ -16,6 +15,7 @@ import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +36,8 @@ final class HostedGroup implements RaftGroup {
     private final RaftNode node;
 
     /** Without it, a read could hide a value that an earlier entry then finds live. */
-    private final ReadBarrier expiryBarrier = new ReadBarrier(TimeUnit.SECONDS.toMicros(1), TimeUnit.MILLISECONDS.toMicros(100));
+    private final ReadBarrier expiryBarrier =
+            new ReadBarrier(TimeUnit.SECONDS.toMicros(1), TimeUnit.MILLISECONDS.toMicros(100));
 
     private final ReadBarrier prepareBarrier = new ReadBarrier(PREPARE_BARRIER_MICROS, 0);
     private final QuorumWait quorumWait;
@@ -84,8 +85,7 @@ final class HostedGroup implements RaftGroup {
         }
         node.setFailureDetector(host.availability()::hasFailed);
         node.setDiskStallDetector(host.availability()::isDiskStalled);
-        node.setReadBarrier(
-                this::getReadBarrierIndex);
+        node.setReadBarrier(this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
         node.setReturnDetector(
                 nodeId -> host.isDiskNeverRestored() || host.availability().isRestarting(nodeId));

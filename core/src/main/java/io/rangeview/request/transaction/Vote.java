@@ -22,13 +22,21 @@ public record Vote(
         long overtakeMicros,
         long conditionMicros,
         @Nullable ReadResult currentRows,
-        boolean isFenced, int predecessorCount) {
+        boolean isFenced,
+        int predecessorCount) {
     public static Vote createFenced(long minInitialRank) {
         return new Vote(minInitialRank, 0, Position.NOT_OVERTAKEN, 0, null, true, 0);
     }
 
     public static Vote create(Position position, @Nullable ReadResult currentRows, int predecessorCount) {
-        return new Vote(position.rank(), position.timeMicros(), Position.NOT_OVERTAKEN, 0, currentRows, false, predecessorCount);
+        return new Vote(
+                position.rank(),
+                position.timeMicros(),
+                Position.NOT_OVERTAKEN,
+                0,
+                currentRows,
+                false,
+                predecessorCount);
     }
 
     /** Returns the vote that satisfies both, without rows. */
@@ -39,7 +47,8 @@ public record Vote(
                 Math.min(overtakeMicros, other.overtakeMicros),
                 Math.max(conditionMicros, other.conditionMicros),
                 null,
-                isFenced || other.isFenced, Math.max(predecessorCount, other.predecessorCount));
+                isFenced || other.isFenced,
+                Math.max(predecessorCount, other.predecessorCount));
     }
 
     public ReadResult toResult() {
@@ -48,7 +57,8 @@ public record Vote(
                 .writeLong(timeMicros)
                 .writeLong(overtakeMicros)
                 .writeVarLong(conditionMicros)
-                .writeBoolean(isFenced).writeVarLong(predecessorCount)
+                .writeBoolean(isFenced)
+                .writeVarLong(predecessorCount)
                 .writeNullableBytes(currentRows == null ? null : currentRows.rows());
         return new ReadResult(currentRows == null ? 0 : currentRows.rowCount(), writer.toByteArray(), null, List.of());
     }

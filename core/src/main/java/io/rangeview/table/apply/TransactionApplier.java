@@ -2,7 +2,6 @@ package io.rangeview.table.apply;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.table.transaction.PredecessorWait;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -31,8 +30,8 @@ import io.rangeview.table.transaction.IntentTable;
 import io.rangeview.table.transaction.LockSet;
 import io.rangeview.table.transaction.PartitionQueue;
 import io.rangeview.table.transaction.PartitionToken;
+import io.rangeview.table.transaction.PredecessorWait;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,8 +189,8 @@ final class TransactionApplier {
     private Position proposePosition(TransactionRequest.Prepare prepare) {
         long nowMicros = state.getLeaderTimeMicros();
         // An earlier read may have seen a value expire by now, and so must the conditions.
-        boolean takesLeaderTime =
-                prepare.write().conditions() != null || prepare.startMicros() < nowMicros - PredecessorWait.MAX_START_AGE_MICROS;
+        boolean takesLeaderTime = prepare.write().conditions() != null
+                || prepare.startMicros() < nowMicros - PredecessorWait.MAX_START_AGE_MICROS;
         long rank = Math.max(
                 Math.max(prepare.partId().transactionId().initialRank(), takesLeaderTime ? nowMicros : 0),
                 intents.getNextRank(PartitionToken.fromWrite(prepare.write())));
@@ -280,7 +279,10 @@ final class TransactionApplier {
         WriteOutcome outcome = requireNonNull(writes.storeResult(check, result));
         context.rowDependentIds().add(id);
         ReadResult currentRows = result instanceof WriteResult.ConditionsFailed failed ? failed.currentRows() : null;
-        return outcome.failure() != null ? outcome : createOutcome(id, Vote.create(position, currentRows, getQueue(part).countPredecessors(part)));
+        return outcome.failure() != null
+                ? outcome
+                : createOutcome(
+                        id, Vote.create(position, currentRows, getQueue(part).countPredecessors(part)));
     }
 
     private @Nullable WriteOutcome applyQueuedWrite(Intent intent, PartitionWrite write) {

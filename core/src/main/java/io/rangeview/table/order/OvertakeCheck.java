@@ -278,7 +278,8 @@ public final class OvertakeCheck {
                         findOvertakeMicros(),
                         findConditionMicros(earlierWrites),
                         null,
-                        false, 0)
+                        false,
+                        0)
                 .toResult();
     }
 

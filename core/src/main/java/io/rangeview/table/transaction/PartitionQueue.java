@@ -115,12 +115,20 @@ public final class PartitionQueue {
             }
         }
         Position position = part.getPosition();
-        return new Vote(position.rank(), position.timeMicros(), overtakeMicros, conditionMicros, null, false, countPredecessors(part));
+        return new Vote(
+                position.rank(),
+                position.timeMicros(),
+                overtakeMicros,
+                conditionMicros,
+                null,
+                false,
+                countPredecessors(part));
     }
 
     /** Returns the {@link Vote#predecessorCount} of {@code part}. */
     public int countPredecessors(Intent part) {
-        return (int) parts.headSet(part, false).stream().filter(Intent::isUndecided).count();
+        return (int)
+                parts.headSet(part, false).stream().filter(Intent::isUndecided).count();
     }
 
     /** Returns the time of a queued write that runs now. Unless it has conditions, that is not after a part that follows it. */

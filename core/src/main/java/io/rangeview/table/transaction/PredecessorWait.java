@@ -29,28 +29,32 @@ public record PredecessorWait(
     /** Between the cluster times of two nodes. */
     static final long MAX_CLOCK_DIFFERENCE_MICROS = TimeUnit.MILLISECONDS.toMicros(25);
 
-    static final long MAX_WAIT_MICROS = MAX_START_AGE_MICROS + RaftGroup.PREPARE_BARRIER_MICROS + MAX_CLOCK_DIFFERENCE_MICROS;
+    static final long MAX_WAIT_MICROS =
+            MAX_START_AGE_MICROS + RaftGroup.PREPARE_BARRIER_MICROS + MAX_CLOCK_DIFFERENCE_MICROS;
 
     /** An estimate for the decision and the commit of one predecessor. */
     private static final long DECISION_MICROS = TimeUnit.MILLISECONDS.toMicros(2);
 
     CompletableFuture<Void> awaitPredecessors() {
-        return awaitPredecessors(MAX_WAIT_MICROS, DECISION_MICROS);
-    }
-
-    /** @param maxMicros bounds the wait for a rank that a wrong clock has left in the future */
-    private CompletableFuture<Void> awaitPredecessors(long maxMicros, long decisionMicros) {
-        long expectedMicros = predecessorCount.getAsInt() * decisionMicros;
-        long remainingMicros = Math.min(maxMicros, rank + MAX_WAIT_MICROS - timeSupplier.getAsLong());
-        if (expectedMicros == 0 || remainingMicros <= 0) {
+        // A wrong clock may have left the rank in the future.
+        long remainingMicros = MAX_WAIT_MICROS + Math.min(0, rank - timeSupplier.getAsLong());
+        if (predecessorCount.getAsInt() == 0 || remainingMicros <= 0) {
             return CompletableFuture.completedFuture(null);
         }
-        if (voteRefresher == null || expectedMicros >= remainingMicros) {
-            return createDelay(remainingMicros);
+        CompletableFuture<Void> completion = createDelay(remainingMicros);
+        pollVotes(completion, remainingMicros, DECISION_MICROS);
+        return completion;
+    }
+
+    private void pollVotes(CompletableFuture<Void> completion, long remainingMicros, long decisionMicros) {
+        long delayMicros = predecessorCount.getAsInt() * decisionMicros;
+        if (delayMicros == 0) {
+            completion.complete(null);
+        } else if (voteRefresher != null && delayMicros < remainingMicros && !completion.isDone()) {
+            var _ = createDelay(delayMicros)
+                    .thenCompose(_ -> completion.isDone() ? completion : voteRefresher.get())
+                    .thenRun(() -> pollVotes(completion, remainingMicros - delayMicros, 2 * decisionMicros));
         }
-        return createDelay(expectedMicros)
-                .thenCompose(_ -> voteRefresher.get())
-                .thenCompose(_ -> awaitPredecessors(remainingMicros - expectedMicros, 2 * decisionMicros));
     }
 
     private CompletableFuture<Void> createDelay(long delayMicros) {

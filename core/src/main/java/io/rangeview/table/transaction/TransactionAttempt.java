@@ -2,7 +2,6 @@ package io.rangeview.table.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongSupplier;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +69,13 @@ final class TransactionAttempt {
                         partIndexes,
                         TransactionFinisher.MAX_PARALLEL_REQUESTS,
                         index -> new TransactionRequest.Prepare(new PartId(id, index), startMicros, parts.get(index)))
-                .thenCompose(_ -> confirmRank(partIndexes.stream().filter(this::needsConfirmation).toList()))
+                .thenCompose(_ -> confirmRank(
+                        partIndexes.stream().filter(this::needsConfirmation).toList()))
                 .thenCompose(_ -> {
                     SortedMap<Integer, ConditionResult> failures = getFailures();
-                    return failures.isEmpty() ? awaitPredecessors(loop, timeSupplier).thenCompose(_ -> commitTransaction()) : rejectTransaction(failures);
+                    return failures.isEmpty()
+                            ? awaitPredecessors(loop, timeSupplier).thenCompose(_ -> commitTransaction())
+                            : rejectTransaction(failures);
                 });
     }
 
@@ -101,8 +104,24 @@ final class TransactionAttempt {
                         timeSupplier,
                         getMergedVote().rank(),
                         this::getMaxPredecessorCount,
-                        parts.getFirst().conditions() == null ? () -> confirmRank(listPartsWithPredecessors()) : null)
+                        parts.getFirst().conditions() == null ? this::refreshPredecessorCounts : null)
                 .awaitPredecessors();
+    }
+
+    /** The answers may follow the decision, so a failure must not abort anything. */
+    private CompletableFuture<Void> refreshPredecessorCounts() {
+        Vote vote = getMergedVote();
+        Position position = new Position(vote.rank(), vote.timeMicros());
+        return CompletableFuture.allOf(listPartsWithPredecessors().stream()
+                .map(index -> sender.sendRequest(
+                                ranges.get(index), new TransactionRequest.Confirm(new PartId(id, index), position), 0)
+                        .thenAccept(result -> recordPredecessorCount(index, Vote.fromResult(requireNonNull(result)))))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private synchronized void recordPredecessorCount(int partIndex, Vote vote) {
+        predecessorCountsByPart.compute(
+                partIndex, (_, _) -> vote.predecessorCount() == 0 ? null : vote.predecessorCount());
     }
 
     private synchronized int getMaxPredecessorCount() {
@@ -110,7 +129,9 @@ final class TransactionAttempt {
     }
 
     private synchronized List<Integer> listPartsWithPredecessors() {
-        return List.copyOf(predecessorCountsByPart.keySet());
+        return predecessorCountsByPart.keySet().stream()
+                .limit(TransactionFinisher.MAX_PARALLEL_REQUESTS)
+                .toList();
     }
 
     private synchronized boolean needsConfirmation(int partIndex) {
@@ -155,7 +176,7 @@ final class TransactionAttempt {
         } else {
             rangesByLockedPart.put(partIndex, ranges.get(partIndex));
             ranksByPart.put(partIndex, vote.rank());
-            predecessorCountsByPart.compute(partIndex, (_, _) -> vote.predecessorCount() == 0 ? null : vote.predecessorCount());
+            recordPredecessorCount(partIndex, vote);
             mergedVote = mergedVote.mergeVote(vote);
             resultBytes += vote.currentRows() == null ? 0 : vote.currentRows().rows().length;
             if (resultBytes > MAX_RESULT_BYTES) {

@@ -129,7 +129,9 @@ public final class StoredRows {
             RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
             List<Machine> holders = findHolders(cluster, metadata, range);
             List<List<String>> changeLogs = holders.stream()
-                    .map(machine -> listRowChanges(new ChangeLog(getStore(machine, false), keyspace), cluster.getEventCounts().containsKey("write_skip")))
+                    .map(machine -> listRowChanges(
+                            new ChangeLog(getStore(machine, false), keyspace),
+                            cluster.getEventCounts().containsKey("write_skip")))
                     .toList();
             if (changeLogs.stream().distinct().count() > 1) {
                 throw new AssertionError("the change logs of range " + range + " differ on " + holders + ": "

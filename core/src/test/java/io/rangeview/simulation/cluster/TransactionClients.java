@@ -293,7 +293,8 @@ final class TransactionClients {
                 database -> database.write(write),
                 _ -> cluster.countEvent("filler_rows"),
                 // As for other writes to this partition, a delete of several steps can refuse it.
-                failure -> (failure.getKind() == RequestException.Kind.OVERLOADED && failure.getMessage().contains("an earlier delete"))
+                failure -> (failure.getKind() == RequestException.Kind.OVERLOADED
+                                && failure.getMessage().contains("an earlier delete"))
                         || isStalePlan(failure, write.tableId(), write.schemaVersion()));
     }
 

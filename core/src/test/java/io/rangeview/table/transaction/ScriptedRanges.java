@@ -266,14 +266,14 @@ final class ScriptedRanges implements TransactionSender {
     }
 
     boolean hasPredecessorTimer() {
- return !predecessorTimers.isEmpty();
-}
+        return !predecessorTimers.isEmpty();
+    }
 
     void runPredecessorTimer() {
-                Timer timer = predecessorTimers.removeFirst();
-                nowMicros = Math.max(nowMicros, TimeUnit.NANOSECONDS.toMicros(timer.dueNanos()));
-                timer.task().run();
-                runTasks();
+        Timer timer = predecessorTimers.removeFirst();
+        nowMicros = Math.max(nowMicros, TimeUnit.NANOSECONDS.toMicros(timer.dueNanos()));
+        timer.task().run();
+        runTasks();
     }
 
     private void runTasks() {

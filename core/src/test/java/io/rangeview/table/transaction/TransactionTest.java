@@ -12,7 +12,6 @@ import static io.rangeview.table.transaction.TestWrites.requireDepot;
 import static io.rangeview.table.transaction.TestWrites.setDepot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
@@ -32,6 +31,7 @@ import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,11 +190,15 @@ final class TransactionTest {
         ranges.startTransaction(setDepot(1, "visible"), setDepot(0, "visible"));
         ranges.deliverAll(isOfAttempt(1));
         assertThat(ranges.readValue(1, STOP, DEPOT)).isEqualTo("visible");
-        assertThat(ranges.getIntents(2).hasIntents()).as("whether a read of range 2 waits").isFalse();
+        assertThat(ranges.getIntents(2).hasIntents())
+                .as("whether a read of range 2 waits")
+                .isFalse();
 
         ranges.deliverAll();
 
-        assertThat(ranges.readValue(0, STOP, DEPOT)).as("last batch on the shared row").isEqualTo("delayed");
+        assertThat(ranges.readValue(0, STOP, DEPOT))
+                .as("last batch on the shared row")
+                .isEqualTo("delayed");
     }
 
     @Test
