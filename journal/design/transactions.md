@@ -45,6 +45,18 @@ committed, and was seen in a third. A later read of P's delayed partition found 
 | Commit the contended part first | Covers only a batch with one such part |
 | T waits for that, or until 60 ms after its rank; a prepare that is 25 ms late votes for the leader's time; a read waits for prepares that were proposed 10 ms ago | Chosen. The waits of a busy partition overlap. It holds while cluster times differ by at most 25 ms; a larger margin costs the same in latency |
 
+Its cost, in batches per second, on three nodes of a busy machine with `-XX:TieredStopAtLevel=1`. The builds alternated twice, for 3 or 4 s a load, and no batch failed.
+
+| Batch | In flight | 0.3.0 | Before | With the wait |
+| --- | --- | --- | --- | --- |
+| 3 new partitions | 32 | 1,244; 1,266 | 1,400; 1,314 | 1,817; 1,428 |
+| 3 partitions, one of them hot | 4 | 321; 296 | 367; 367 | **137; 163** |
+| The same | 64 | 950; 1,017 | 1,030; 869 | **789; 797** |
+| The same 3 cells | 300 | 706; 631 | 1,185; 1,124 | 1,116; 1,170 |
+| 1,000 partitions | 4 | 9.3; 9.1 | 11.6; 12.4 | 9.7; 9.9 |
+
+With the default compilers, 64 batches on a hot partition reached 749 and 664, against 1,272 and 1,389 for 0.3.0.
+
 The first version awaited each repeated vote, so a lost one stopped a batch that had all its votes. Repeated votes can now only shorten the wait.
 
 Seed 5087 of `witness_mixed` then showed the same cycle through a `SERIAL` view read. A proof did not wait for a part with untested conditions, because that cannot have committed; but a batch that follows it can have.
@@ -83,7 +95,8 @@ avoids the confirmations. With eight batches of 1,000 partitions in flight on th
 batch would take effect seconds in the past, which shortens its TTLs.
 
 Warm nodes do not have that gap. Three of them on six quiet cores, with one view and four batches of 1,000 partitions in flight, took 14.2, 11.6 and 14.0 a second, alternating with
-9.3, 9.7 and 10.0 for 0.3.0. None failed.
+9.3, 9.7 and 10.0 for 0.3.0. None failed. That preceded the wait for predecessors. With it, cold nodes that could use all 32 cores of a busy machine had 8 and 8 timeouts in their first 4 s, against 3 and 8 for 0.3.0,
+and neither had any afterwards or with batches of 5,000 rows.
 
 ## Simulation
 
