@@ -19,6 +19,12 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     static final List<String> OBJECT_LAYOUT_OPTIONS = List.of(
             "-XX:+UseCompactObjectHeaders", "-XX:EliminateAllocationArraySizeLimit=0", "-XX:-ReduceBulkZeroing");
 
+    /**
+     * With the defaults, the optimizing compiler needs a third more CPU time after a start, and repeats much of that work for each new kind
+     * of statement. The compiled code is at most 2% faster for it. See journal/design/compiler-inlining.md.
+     */
+    private static final List<String> INLINING_OPTIONS = List.of("-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=8");
+
     private static final long MEBIBYTE = 1 << 20;
 
     /** A node with 384 MiB ran out of heap under overload. See journal/design/footprint.md. */
@@ -162,6 +168,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(OBJECT_LAYOUT_OPTIONS);
+        options.addAll(INLINING_OPTIONS);
         if (getMaxHeapBytes() <= MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:G1HeapRegionSize=4m");
         }
