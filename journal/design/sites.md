@@ -43,9 +43,8 @@ clients and proxies share a fourth. Medians are in ms, from site1 on the idle cl
 
 No run moved a replica or had a wrong answer. The gain of the last change was not measured by itself. The simulation gives 31.4 to 31.5 ms for a write, on 6, 9 and 15 nodes.
 
-**A return at the peak still sheds writes.** In the worst run the survivors' view lag stayed near 1 s, admission throttled for five seconds, and a write timed out. The likely cause: a returning
-node counts as slow while its base replicas copy their changes, so its views catch up from the other sites, which then serve each change twice. Letting those views wait for their own site was
-not built. It needs a bound for a base replica that cannot return.
+**A return at the peak shed writes.** In the worst run the survivors' view lag stayed near 1 s, admission throttled for five seconds, and a write timed out. The likely cause: a returning
+node counts as slow while its base replicas copy their changes, so its views catch up from the other sites, which then serve each change twice. [Separate machines](#on-separate-machines) confirmed that.
 
 ## On separate machines
 
@@ -55,7 +54,37 @@ One machine cannot answer it. Nine nodes are the smallest cluster with the defau
 the delay proxy forwards a site's traffic in one Python thread. A killed process also keeps its page cache. Beside other work, `scripts/test-sites` met its idle targets (34.4 ms for a write
 at 30 ms), and refused writes at 4,500 a second before any fault.
 
-The smallest cluster that answers it has nine servers of 8 cores and six clients of 6.
+The smallest cluster that answers it has nine servers of 8 cores and six clients of 6. The clients have no added delay to any site, so that each run can choose theirs.
+[Sites](../../docs/sites.md#on-separate-machines) has the set-up and the latencies. Two such clusters took 62 core-hours; the second checked the change below.
+
+| Views catch up from | Event, in this order | Longest write in the loss, ms | Failed in the loss | Longest write in the return | Failed in the return | Healthy after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Any site | Cut off for 60 s | 1,230 | 4 | 1,810 | **10,293** | 33 |
+| | Power loss for 45 s | 1,150 | 0 | 441 | 0 | 70 |
+| | Preferred, cut off for 60 s | 2,273 | 2,186 | 1,822 | **5,441** | 27 |
+| **Their own site** | Cut off for 60 s | 1,675 | 400 | 758 | 0 | 27 |
+| | Power loss for 45 s | 1,242 | 125 | 552 | 0 | 47 |
+| | Preferred, cut off for 60 s | 1,401 | 2, and 81,455 for a full disk | 1,525 | **11,098** | 23 |
+
+565 of the third row's failures were timeouts, and all others refusals. No read failed. The machines differ between the halves: the second set had twice the p99 without any fault, and refused 136 writes before its power loss.
+
+**The cause.** During a return, a survivor's background workers took 0.7 to 2.1 cores for 6 to 18 s. In a profile, 80% of their samples were in `CatchUpReader`, and two thirds of those scanned the change log. Each
+feed scans the whole outage by itself: six times for each range here, and 40 times with 20 nodes in a site. With the change, the two survivors that we compared took 0.1 to 0.8 cores.
+
+| Option | Result |
+| --- | --- |
+| **The feeds of a returning shard take only sources in their site** (`SiteReturnMonitor`) | Above. That site has no clients yet, so its maintenance is not throttled either |
+| Charge scanned entries to the maintenance budget | Not built. At about 2 µs an entry, the minimum rate of a restore would still allow a core of scanning |
+| Wait only while the node replays | Not built. That phase ends after 30 s, so the longest outages would gain least |
+
+The wait costs the third copy of the views for as long as it lasts. So it ends after a minute without progress, when a remote node restarts, or when a view range has no other replica. A first version waited only for reachable
+sources, and failed its test: after a restart, remote nodes often connect before local ones.
+
+**The preferred site's return refused writes in both halves,** 15 to 19 s after it, as the first leaderships went back. In those seconds the host took 2.2 of one survivor's 8 cores, and in the second run 3.3 and 4.3 of two.
+Whether the transfers contribute is not known.
+
+Two more observations. The preferred site's restarted nodes had served no client when they got all 75,000 writes/s at once, and refused about 76,000 writes in the warm-up. And 2.2 GB of live rows took 5 to 6 GB of a disk,
+with a change log of up to 2 GB and 1 GB of Raft log, so 8 GB was too little.
 
 ## Wrong guesses
 
