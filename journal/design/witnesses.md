@@ -34,6 +34,7 @@ To let a returning replica win then would undo conditional writes that were ackn
 - **A survivor that had failed its audit was copied after `node_down_timeout`,** because a source needs no audit where no third voter can answer. Without witnesses, an operator has accepted the loss by then.
   The range now waits for a returning replica or `recover-range --keep`. Treating a trimmed change log as a failed audit there too stalled 2 of 32 seeds of `witness_drift` and `witness_mixed`,
   in which both other replicas needed a snapshot.
+- **A survivor whose change log no longer reached its last match refused all reads.** It remembers its last unmerged write since it opened, which proves the same unless it has restarted since that match.
 
 ## Results
 

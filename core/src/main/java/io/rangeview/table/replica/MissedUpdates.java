@@ -82,10 +82,22 @@ final class MissedUpdates {
                         indexes != null && replica.getDriftDetector().areCandidatesShared(indexes)));
     }
 
-    /** As {@link #listUnverifiedCandidates}, for a sole survivor. */
+    /** As {@link #listUnverifiedCandidates}, for a sole survivor. It needs no change log if it has applied all those entries since it opened. */
     static void listUnmergedCandidates(
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
-        listUnverifiedEntries(replica, changeLog, workers, MissedUpdates::isUnmergedCandidate, callback);
+        listUnverifiedEntries(
+                replica,
+                changeLog,
+                workers,
+                MissedUpdates::isUnmergedCandidate,
+                indexes -> callback.accept(
+                        indexes == null && hasMergedAllUnverifiedWrites(replica) ? List.of() : indexes));
+    }
+
+    private static boolean hasMergedAllUnverifiedWrites(BaseReplica replica) {
+        return replica.getVerifier().wasVerifiedSinceOpening()
+                && replica.getLastUnmergedCandidateIndex()
+                        <= replica.getDriftDetector().getMajorityIndex();
     }
 
     /** Passes null to {@code callback} if those entries are trimmed or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */

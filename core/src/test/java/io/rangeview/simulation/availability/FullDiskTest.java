@@ -9,6 +9,7 @@ import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,25 @@ final class FullDiskTest {
         assertReadsSucceed();
         assertRefusal(0, UPSERT, cluster.getMachine(1).getAddress().getHostString());
         cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 1, List.of(DELETE)));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows on the full node]")
+    void deletesFreeTheSpaceOfABypassedNode() {
+        startCluster(3);
+        Machine full = cluster.getMachine(1);
+        setFreeBytes(List.of(full), FULL_BYTES);
+
+        for (int id = 0; id < ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(cluster.getMachine(0), id, List.of(DELETE)));
+        }
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.listStoredRows(cluster.getMachine(0), Shipments.TABLE))
+                .isEmpty();
+        assertThat(cluster.listStoredRows(full, Shipments.TABLE))
+                .as("rows on the full node")
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,127 @@
+package io.rangeview.simulation.availability;
+
+import static io.rangeview.simulation.cluster.ClusterFixtures.findMachine;
+import static io.rangeview.simulation.cluster.ClusterFixtures.getNodeId;
+import static io.rangeview.simulation.cluster.ClusterFixtures.listFailedReads;
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.memory.MemoryAccounts;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A range with witnesses keeps one replica, whose change log no longer reaches its last comparison with the other two. */
+final class TrimmedSurvivorTest {
+    private static final long CHANGE_LOG_MAX_BYTES = 200;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(
+            1,
+            new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 5, ReplicaLayout.TWO_WITNESSES),
+            new NodeOptions(
+                    NodeOptions.DEFAULT.requestTimeout(),
+                    Duration.ofSeconds(10),
+                    CHANGE_LOG_MAX_BYTES,
+                    NodeOptions.DEFAULT.imageLogMaxBytes(),
+                    MemoryAccounts.computeShardBytes(NodeOptions.DEFAULT.queueBytes())),
+            SimulatedProcess.SMALL_LOG_OPTIONS);
+    private final List<Machine> replicas =
+            cluster.getCluster().getLatestMetadata().ranges().getFirst().replicas().stream()
+                    .map(nodeId -> findMachine(cluster, nodeId))
+                    .toList();
+    private final Machine survivor = replicas.getLast();
+    private long lastComparedIndex;
+
+    @BeforeEach
+    void stopComparingTheSurvivor() {
+        cluster.getCluster().enableDiskProofs();
+        cluster.createView(DRIVER_VIEW);
+        cluster.writeRows(replicas.getFirst(), 4, 1, 10);
+        cluster.runFor(Duration.ofSeconds(2));
+        lastComparedIndex = cluster.getStatus(survivor).replicas().getFirst().appliedIndex();
+        long survivorId = getNodeId(survivor);
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((senderId, receiverId, channel, _) ->
+                        channel == Channel.CHAIN && (senderId == survivorId || receiverId == survivorId));
+    }
+
+    @Test
+    void servesViewReads() {
+        writeBeyondChangeLogSize();
+
+        crashOtherReplicas();
+
+        assertThat(listFailedReads(cluster, survivor, DRIVER_VIEW)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void servesNothingAfterAMissedUpdate(boolean isRestarted) {
+        survivor.skipWrite();
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.waitFor(cluster.startWrite(replicas.getFirst(), 3, List.of(ShipmentCluster.createUpsert(0, 2, 10))));
+        writeBeyondChangeLogSize();
+        if (isRestarted) {
+            restartSurvivor();
+        }
+
+        crashOtherReplicas();
+
+        assertThat(listFailedReads(cluster, survivor, Shipments.TABLE)).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failed view reads]")
+    void servesViewReadsAfterARestart() {
+        writeBeyondChangeLogSize();
+        restartSurvivor();
+
+        crashOtherReplicas();
+
+        assertThat(listFailedReads(cluster, survivor, DRIVER_VIEW))
+                .as("failed view reads")
+                .isEmpty();
+    }
+
+    private void writeBeyondChangeLogSize() {
+        for (int driver = 2; driver < 20; driver++) {
+            cluster.writeRows(replicas.getFirst(), 1, driver, 10);
+        }
+        // Trimming stops at the checkpoint, which a range writes after it has been idle for a while.
+        cluster.runFor(Duration.ofMinutes(2));
+        var changeLog = new ChangeLog(
+                survivor.getDisk().getBaseStore(),
+                new RangeKeyspace(survivor.getMetadata().getLayout(), 0));
+        cluster.waitUntil("the change log is trimmed", () -> changeLog.findChain(lastComparedIndex + 2) == null);
+    }
+
+    private void restartSurvivor() {
+        survivor.getDisk().getBaseStore().flush();
+        survivor.stop();
+        cluster.runFor(Duration.ofSeconds(5));
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    private void crashOtherReplicas() {
+        replicas.subList(0, 2).forEach(Machine::crash);
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.getStatus(survivor).replicas().getFirst().leaderId()).isEqualTo(getNodeId(survivor));
+    }
+}
