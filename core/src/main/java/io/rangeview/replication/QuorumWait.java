@@ -140,7 +140,7 @@ final class QuorumWait {
         if (!membership.voters().isEmpty() && !membership.hasMajority(availability::isAvailable)) {
             return WaitCause.NO_MAJORITY;
         }
-        return listAwaitedVoters(membership).isEmpty() ? null : WaitCause.UNREACHABLE_VOTER;
+        return node.mayNeedAllVoters() && !listAwaitedVoters(membership).isEmpty() ? WaitCause.UNREACHABLE_VOTER : null;
     }
 
     private List<Long> listAwaitedVoters(Membership membership) {

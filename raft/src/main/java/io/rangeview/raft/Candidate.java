@@ -101,6 +101,11 @@ final class Candidate implements Role {
     }
 
     private void handleResponse(long senderId, Message.VoteResponse response) {
+        if (response.isVerified()) {
+            replica.unverifiedVoterIds.remove(senderId);
+        } else {
+            replica.unverifiedVoterIds.add(senderId);
+        }
         if (response.campaignId() == votes.requestId) {
             if (response.isGranted()) {
                 votes.recordGrant(senderId, response.isVerified());

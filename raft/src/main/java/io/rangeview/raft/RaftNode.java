@@ -157,6 +157,13 @@ public final class RaftNode {
         return replica.isVerified();
     }
 
+    /** Returns false if this replica knows of no unverified or suspended voter, so that any majority can elect a leader. */
+    public boolean mayNeedAllVoters() {
+        return !isVerified()
+                || !replica.unverifiedVoterIds.isEmpty()
+                || !getMembership().suspendedVoters().isEmpty();
+    }
+
     /** Returns whether this replica is verified, and would still be if it restarted on the same disk. */
     public boolean isDurablyVerified() {
         return replica.isVerified() && replica.isHardStateDurable();

@@ -1,7 +1,9 @@
 package io.rangeview.raft;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -45,6 +47,10 @@ final class Replica {
     private long flushedHardStateVersion;
     private long durableHardStateVersion;
     private Role role;
+
+    /** The voters whose latest answer to a campaign of this replica was unverified. */
+    final Set<Long> unverifiedVoterIds = new HashSet<>();
+
     private boolean isVerified;
     private boolean hasCaughtUp;
     private boolean isEligible = true;
@@ -214,6 +220,9 @@ final class Replica {
     }
 
     private void changeRole(Role newRole) {
+        if (newRole.getLeaderId() != NO_NODE) {
+            unverifiedVoterIds.clear();
+        }
         role = newRole;
         reads.retryUnanswered();
     }

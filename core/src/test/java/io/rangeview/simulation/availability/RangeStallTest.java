@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.cluster.Machine;
@@ -49,6 +50,24 @@ final class RangeStallTest {
         assertThat(listFailedReads(cluster, restarted, Shipments.TABLE))
                 .as("failed reads")
                 .isEmpty();
+    }
+
+    @Test
+    void slowElectionOfVerifiedVotersAsksForNoConfirmationOfDisks() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3);
+        Machine survivor = cluster.getMachine(0);
+        cluster.writeRows(survivor, ROW_COUNT, 1, 10);
+        cluster.getMachine(2).getProcess().kill();
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.RAFT);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getStatus(survivor).replicas().getFirst().leaderId()).isZero();
+        assertThat(cluster.getStatus(survivor).quorums())
+                .noneMatch(quorum -> quorum.waitCause() == WaitCause.UNREACHABLE_VOTER);
+
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(listFailedReads(cluster, survivor, Shipments.TABLE)).isEmpty();
     }
 
     @Test
