@@ -59,3 +59,15 @@ The host was busy in runs 1 and 2, so they compare only with each other. Witness
 The limit for a default was 20%, so new clusters of nine or more nodes get witnesses. Larger clusters, a real network and `full` are not measured. They may pay more, as fewer entries share a packet.
 
 An earlier measurement on four saturated cores gave 7% for both layouts. Saturation caps the figures and enlarges the batches, so it was void.
+
+## Removing guards
+
+Outside the Raft core, 24 guards for witnesses, five replicas, disk proofs, full disks, stopped ranges and sites were removed in turn. They are a sample, not all. Scripted tests failed for 19.
+
+| Guard whose removal failed no test | Now |
+| --- | --- |
+| A full node is bypassed only if each view range keeps a replica with space | `FullDiskTest` |
+| A contradicted leader is no sole survivor | `DriftDetectorTest` |
+| A survivor with a trimmed change log is not copied after a missed update | `TrimmedSurvivorTest` |
+| Sites that return together do not wait for their own sources | `SiteTest` |
+| An empty disk erases the proof | No test can fail: its version includes no other either |

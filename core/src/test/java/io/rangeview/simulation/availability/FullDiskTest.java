@@ -12,6 +12,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,20 @@ final class FullDiskTest {
         assertThat(measureUsage(full)).isEqualTo(usage);
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
                 .containsOnly(99);
+        assertRecovery();
+    }
+
+    @Test
+    void fullNodesThatHoldAllReplicasOfARangeKeepItsViewsFresh() {
+        startCluster(9);
+
+        setFreeBytes(
+                IntStream.range(0, 3)
+                        .mapToObj(slot -> ClusterFixtures.findReplica(cluster, 0, slot))
+                        .toList(),
+                FULL_BYTES);
+
+        assertReadsSucceed();
         assertRecovery();
     }
 

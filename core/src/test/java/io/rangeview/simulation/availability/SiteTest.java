@@ -224,6 +224,18 @@ final class SiteTest {
         assertThat(hasRemoteFeedToReturningSite).isTrue();
     }
 
+    @Test
+    void sitesThatReturnTogetherWaitForNoLocalSource() {
+        createCluster(6, false, EQUIDISTANT_SITES);
+        partitionSite("site1");
+        partitionSite("site2");
+        cluster.runFor(Duration.ofSeconds(30));
+
+        healPartitionsAndStallBaseReplicas();
+
+        assertThat(hasRemoteFeedToReturningSite).isTrue();
+    }
+
     /** Lets site2 miss 200 writes. It has then been back for 15 s, in which its base replicas have received nothing. */
     private void returnSiteWithStalledBaseReplicas(boolean isCrashed) {
         cluster.runFor(Duration.ofSeconds(15));
@@ -235,6 +247,11 @@ final class SiteTest {
             listMachines("site2").forEach(Machine::crash);
             listMachines("site2").forEach(Machine::start);
         }
+        healPartitionsAndStallBaseReplicas();
+        assertThat(hasRemoteFeedToReturningSite).isFalse();
+    }
+
+    private void healPartitionsAndStallBaseReplicas() {
         areBaseReplicasStalled = true;
         cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, message) -> {
             boolean entersSite = !countMessage(senderId, receiverId, channel, message)
@@ -244,7 +261,6 @@ final class SiteTest {
         });
         cluster.getCluster().getNetwork().healPartitions();
         cluster.runFor(Duration.ofSeconds(15));
-        assertThat(hasRemoteFeedToReturningSite).isFalse();
     }
 
     /** Returns whether the message stays in its site. */

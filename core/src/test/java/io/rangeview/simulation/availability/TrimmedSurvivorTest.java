@@ -72,7 +72,7 @@ final class TrimmedSurvivorTest {
 
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    void servesNothingAfterAMissedUpdate(boolean isRestarted) {
+    void servesNothingAndIsNotCopiedAfterAMissedUpdate(boolean isRestarted) {
         survivor.skipWrite();
         cluster.runFor(Duration.ofMillis(100));
         cluster.waitFor(cluster.startWrite(replicas.getFirst(), 3, List.of(ShipmentCluster.createUpsert(0, 2, 10))));
@@ -84,6 +84,10 @@ final class TrimmedSurvivorTest {
         crashOtherReplicas();
 
         assertThat(listFailedReads(cluster, survivor, Shipments.TABLE)).isNotEmpty();
+        Machine spareMachine = cluster.getCluster().addMachine();
+        spareMachine.start();
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.listStoredRows(spareMachine, Shipments.TABLE)).isEmpty();
     }
 
     @Test

@@ -295,6 +295,19 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     }
 
     @Test
+    void contradictedLeaderIsNoSoleSurvivor() {
+        membership = THREE_VOTERS;
+        leadsWitnesses = true;
+        agreeAt(5);
+        detector.handleOwnChain(10, 10);
+        receiveMismatch(3, 10);
+        runTick(0);
+        runTick(SoleSurvivor.SILENCE_TIMEOUT_NANOS);
+
+        assertThat(detector.isSoleSurvivor()).isFalse();
+    }
+
+    @Test
     void leaderOfALaggingReplicaIsNoSoleSurvivor() {
         membership = THREE_VOTERS;
         leadsWitnesses = true;
