@@ -18,7 +18,7 @@ abstract class TrafficDrillCommand extends LocalDrillCommand {
 
     @Option(
             names = "--rate",
-            paramLabel = "N|P%%",
+            paramLabel = "N|P%",
             description =
                     "Writes a second, or a share of the measured peak (default: 50%%). For events, a share of the highest rate within the service limits (default: 60%%).")
     String rateText = "50%";

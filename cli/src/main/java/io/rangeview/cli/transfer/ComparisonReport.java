@@ -75,10 +75,12 @@ final class ComparisonReport {
     }
 
     synchronized String describeCounts() {
+        long comparedCount = rowCount.sum();
         return String.format(
                 Locale.ROOT,
-                "%,d rows: %,d different, %,d undecided, %,d fixed",
-                rowCount.sum(),
+                "%,d %s: %,d different, %,d undecided, %,d fixed",
+                comparedCount,
+                comparedCount == 1 ? "row" : "rows",
                 differenceCount,
                 undecidedCount,
                 fixedCount);
