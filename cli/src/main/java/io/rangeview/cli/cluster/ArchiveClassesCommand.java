@@ -41,6 +41,10 @@ public final class ArchiveClassesCommand extends BaseCommand {
             "UPDATE ks.base SET name = 'b' WHERE id = 1",
             "SELECT * FROM ks.base WHERE id = 1");
 
+    /**
+     * Shortens a node's warm-up. It is off by default, because the launcher runs this command after each build, and training takes a minute
+     * and 4 GiB. Turn it on for nodes that restart under load. See journal/design/planned-events.md.
+     */
     @Option(
             names = "--train",
             description =
