@@ -73,9 +73,14 @@ final class ActivityRunner {
     }
 
     private void startBuild() throws InterruptedException {
-        workload.dropView(view);
-        setCopyChunkDelay(COPY_CHUNK_DELAY);
-        workload.createView(view);
+        context.schemaLock().lock();
+        try {
+            workload.dropView(view);
+            setCopyChunkDelay(COPY_CHUNK_DELAY);
+            workload.createView(view);
+        } finally {
+            context.schemaLock().unlock();
+        }
         workload.startReadingBuildingView(view);
         context.sleepBetween(0, 1);
         recordProgress();

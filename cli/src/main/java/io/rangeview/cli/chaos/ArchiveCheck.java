@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 
 /** Runs a continuous backup during the faults. It then restores random times, and compares the rows with the workload's record of each. */
@@ -36,6 +37,7 @@ final class ArchiveCheck implements AutoCloseable {
     private final Path location;
     private final WriteRecord record;
     private final Timeline timeline;
+    private final Lock schemaLock;
     private final SplittableRandom random;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
 
@@ -46,11 +48,13 @@ final class ArchiveCheck implements AutoCloseable {
 
     private record Sample(Instant time, RestoreChecker checker) {}
 
-    ArchiveCheck(ChaosCluster cluster, Path location, WriteRecord record, Timeline timeline, long seed) {
+    ArchiveCheck(
+            ChaosCluster cluster, Path location, WriteRecord record, Timeline timeline, Lock schemaLock, long seed) {
         this.cluster = cluster;
         this.location = location.toAbsolutePath();
         this.record = record;
         this.timeline = timeline;
+        this.schemaLock = schemaLock;
         this.random = new SplittableRandom(seed);
     }
 
@@ -97,13 +101,22 @@ final class ArchiveCheck implements AutoCloseable {
         int index = candidateCount < RESTORE_COUNT ? candidateCount : random.nextInt(candidateCount + 1);
         candidateCount++;
         if (index < RESTORE_COUNT) {
+            samplesByIndex.put(index, takeSample());
+        }
+    }
+
+    private Sample takeSample() {
+        schemaLock.lock();
+        try {
             var checker = new RestoreChecker(record);
             Instant time = Instant.now().plus(CLOCK_MARGIN);
             while (Instant.now().isBefore(time.plus(CLOCK_MARGIN))) {
                 LockSupport.parkNanos(CLOCK_MARGIN.toNanos());
             }
             checker.recordBackupEnd();
-            samplesByIndex.put(index, new Sample(time, checker));
+            return new Sample(time, checker);
+        } finally {
+            schemaLock.unlock();
         }
     }
 

@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ public final class ChaosRun {
     private final Path directory;
     private final Path historyFile;
     private final PrintWriter output;
+
+    /** Held while a view is absent, so that the schema of each restored time has all views. */
+    private final Lock schemaLock = new ReentrantLock();
 
     public ChaosRun(ChaosOptions options, Path directory, PrintWriter output) {
         this.options = options;
@@ -92,8 +97,8 @@ public final class ChaosRun {
             Runtime.getRuntime().addShutdownHook(new Thread(workload::close, "chaos-history"));
             var timeline = new Timeline(workload::recordNote, output);
             timeline.recordEvent(options.formatCommand());
-            try (var archiveCheck =
-                    new ArchiveCheck(cluster, directory.resolve("archive"), record, timeline, options.seed())) {
+            try (var archiveCheck = new ArchiveCheck(
+                    cluster, directory.resolve("archive"), record, timeline, schemaLock, options.seed())) {
                 loadRows(workload, streamCheck);
                 if (options.isArchived()) {
                     archiveCheck.startArchive();
@@ -144,7 +149,7 @@ public final class ChaosRun {
                 TrafficOptions.ofRate(options.writesPerSecond()).withManifestPagePercent(manifestPagePercent));
         StatisticsWindow window = workload.openStatisticsWindow();
         for (Round round : Round.createSchedule(options)) {
-            new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline)).runRound();
+            new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline, schemaLock)).runRound();
             Statistics statistics = window.takeStatistics();
             timeline.recordEvent("%d writes acknowledged, %d reads checked, %d retried, errors %s"
                     .formatted(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.Lock;
 
 /**
  * What the steps of one round share.
@@ -19,6 +20,7 @@ record RoundContext(
         ChaosCluster cluster,
         Workload workload,
         Timeline timeline,
+        Lock schemaLock,
         SplittableRandom random,
         LocalNode victim,
         LocalNode restoredNode) {
@@ -28,7 +30,8 @@ record RoundContext(
     private static final int MIN_NODES_FOR_TWO_LOST_DISKS = 6;
 
     /** Selects the nodes such that no range, and no metadata majority, loses two copies in one round. */
-    static RoundContext createContext(Round round, ChaosCluster cluster, Workload workload, Timeline timeline) {
+    static RoundContext createContext(
+            Round round, ChaosCluster cluster, Workload workload, Timeline timeline, Lock schemaLock) {
         var random = new SplittableRandom(round.seed());
         List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, random);
@@ -40,7 +43,7 @@ record RoundContext(
                     : List.of(restoredNode);
             victim = candidates.get(random.nextInt(candidates.size()));
         }
-        return new RoundContext(round, cluster, workload, timeline, random, victim, restoredNode);
+        return new RoundContext(round, cluster, workload, timeline, schemaLock, random, victim, restoredNode);
     }
 
     String getVictimName() {
