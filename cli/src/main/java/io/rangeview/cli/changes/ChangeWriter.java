@@ -47,7 +47,12 @@ final class ChangeWriter {
     private void writeChange(Change change) throws IOException {
         Instant time = change.getTime();
         buffer.appendRaw("{\"operation\":\"").appendRaw(change.getOperation().getText());
-        buffer.appendRaw("\",\"time\":").appendRaw(time == null ? "null" : "\"" + time + '"');
+        buffer.appendRaw("\",\"time\":");
+        if (time == null) {
+            buffer.appendRaw("null");
+        } else {
+            buffer.appendTimestamp(time.toEpochMilli());
+        }
         if (change.getBatchId() != null) {
             // Many JSON parsers would round a number of 64 bits.
             buffer.appendRaw(",\"batch_id\":\"" + change.getBatchId() + '"');

@@ -1,13 +1,18 @@
 package io.rangeview.cli.changes;
 
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BIGINT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BLOB;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.INT;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TIMESTAMP;
+import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARCHAR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.datastax.oss.driver.api.core.type.DataType;
-import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.rangeview.cli.value.ValueFormatter;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
@@ -39,16 +44,30 @@ final class JsonBuffer extends OutputStream {
         return this;
     }
 
-    /** Appends a value as {@link ValueFormatter#writeJson} does. Blobs and plain text are most of a row, and skip the conversion to a string. */
+    /** Appends a value as {@link ValueFormatter#writeJson} does. The most frequent types need no escapes, and bypass the generator. */
     void appendValue(byte @Nullable [] value, DataType type) throws IOException {
-        if (value != null && type.equals(DataTypes.TEXT) && isPlainAscii(value)) {
+        if (value == null) {
+            appendRaw("null");
+            return;
+        }
+        int typeCode = type.getProtocolCode();
+        if (typeCode == VARCHAR && isPlainAscii(value)) {
             bytes.writeByte('"').writeRaw(value).writeByte('"');
-        } else if (value != null && type.equals(DataTypes.BLOB)) {
+        } else if (typeCode == BLOB) {
             appendRaw("\"0x").appendRaw(HexFormat.of().formatHex(value)).write('"');
+        } else if ((typeCode == INT || typeCode == BIGINT) && value.length > 0) {
+            appendRaw(Long.toString(Values.decodeInteger(value)));
+        } else if (typeCode == TIMESTAMP && value.length > 0) {
+            appendTimestamp(Values.decodeInteger(value));
         } else {
             formatter.writeJson(value, type, generator);
             generator.flush();
         }
+    }
+
+    void appendTimestamp(long epochMillis) {
+        write('"');
+        appendRaw(ValueFormatter.formatTimestamp(epochMillis)).write('"');
     }
 
     void repeatBytes(int startOffset, int endOffset) {

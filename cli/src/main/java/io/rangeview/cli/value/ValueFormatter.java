@@ -44,7 +44,9 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -141,6 +143,12 @@ public final class ValueFormatter {
         }
     }
 
+    /** Returns the text of {@link Instant#toString}, without the cost of its {@link DateTimeFormatter}. */
+    public static String formatTimestamp(long epochMillis) {
+        LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), ZoneOffset.UTC);
+        return time.toString().concat(time.getSecond() == 0 && time.getNano() == 0 ? ":00Z" : "Z");
+    }
+
     private static void writeScalar(String text, DataType type, JsonGenerator generator) throws IOException {
         if (type.equals(DataTypes.BOOLEAN)) {
             generator.writeBoolean(Boolean.parseBoolean(text));
@@ -189,7 +197,7 @@ public final class ValueFormatter {
             case BLOB -> "0x" + HexFormat.of().formatHex(value);
             case UUID, TIMEUUID -> Values.decodeUuid(value).toString();
             case INET -> NetUtil.bytesToIpAddress(value);
-            case TIMESTAMP -> Instant.ofEpochMilli(Values.decodeInteger(value)).toString();
+            case TIMESTAMP -> formatTimestamp(Values.decodeInteger(value));
             case DATE ->
                 LocalDate.ofEpochDay((int) Values.decodeInteger(value) ^ Integer.MIN_VALUE)
                         .toString();
