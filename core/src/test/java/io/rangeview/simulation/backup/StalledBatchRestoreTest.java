@@ -3,7 +3,6 @@ package io.rangeview.simulation.backup;
 import static io.rangeview.simulation.backup.ArchiveFixtures.getTimeMicros;
 import static io.rangeview.simulation.backup.ArchiveFixtures.markTime;
 import static io.rangeview.simulation.backup.ArchiveFixtures.restoreTable;
-import static io.rangeview.simulation.backup.ArchiveFixtures.runRestore;
 import static io.rangeview.simulation.backup.ArchiveFixtures.startArchive;
 import static io.rangeview.simulation.backup.ArchiveFixtures.waitUntilArchived;
 import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
@@ -26,8 +25,10 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -50,15 +51,17 @@ class StalledBatchRestoreTest {
             .orElseThrow();
 
     @Test
-    void refusesTimeWhoseBatchHasLostValueToLaterColumnDrop() {
+    @ExpectedFailure(message = "freight.shipments only after a later ALTER TABLE")
+    void restoresValueOfBatchThatWasAppliedAfterLaterColumnDrop() {
         startArchive(cluster);
         stallBatches(BATCH_UPSERT);
         long timeMicros = markTime(cluster);
         dropManifestColumn();
         finishBatches();
 
-        assertThat(runRestore(cluster, timeMicros, "copy").failure())
-                .contains("freight.shipments only after a later ALTER TABLE");
+        int expectedHash = Arrays.hashCode(new byte[1]);
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.MANIFEST))
+                .containsExactly(expectedHash, expectedHash);
     }
 
     @Test
