@@ -28,6 +28,7 @@ import java.util.function.Function;
 final class EventsDrill {
     private static final double MAX_WRITE_P99_MILLIS = 50;
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+    private static final Duration ARCHIVE_DURATION = Duration.ofSeconds(30);
 
     private final ChaosCluster cluster;
     private final DrillTraffic traffic;
@@ -100,6 +101,10 @@ final class EventsDrill {
                 }
                 yield this::restoreTable;
             }
+            case ARCHIVE -> {
+                runJob(client -> client.startBackup(BackupRequest.createForBackup(backupDirectory.toString(), true, 0)));
+                yield this::runAndCancelArchive;
+            }
             case ADD -> this::addNode;
             case REMOVE -> () -> cluster.removeNode(nodes.getLast());
         };
@@ -163,6 +168,16 @@ final class EventsDrill {
                 backupDirectory.toString(), null, "nilo." + tableName, "copy." + tableName, false, false)));
         cluster.waitUntilSettled();
         traffic.changeSchema("DROP KEYSPACE copy");
+    }
+
+    private void runAndCancelArchive() throws InterruptedException {
+        Thread.sleep(ARCHIVE_DURATION);
+        AdminClient client = cluster.createClient().connectToLiveNode();
+        JobStatus archiveJob = client.listJobs().stream()
+                .filter(job -> job.kind().equals("ARCHIVE") && job.state().equals("RUNNING"))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("the continuous backup has no running ARCHIVE job"));
+        client.cancelJob(archiveJob.id());
     }
 
     private void addNode() throws IOException, InterruptedException {

@@ -18,6 +18,9 @@ enum PlannedEvent {
     REPAIR,
     BACKUP,
     RESTORE,
+
+    /** Three rounds of a continuous backup, and its end. */
+    ARCHIVE,
     ADD,
     REMOVE;
 
