@@ -72,7 +72,7 @@ after the drain, and keeps its timeouts.
 
 ## Maintenance and moves
 
-**The limit of 50 ms is still missed on one core.** At 3,520 writes/s, 60% of the rate within the limits, with the AOT cache:
+Before the changes of the next sections, at 3,520 writes/s, 60% of the rate within the limits, with the AOT cache:
 
 | Event | None | Build | Repair | Backup | Restore | Add | Remove |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -81,8 +81,8 @@ after the drain, and keeps its timeouts.
 
 In the first seconds of a JVM's first job, the compiler takes 30 to 50% of the core. Another run had 491 writes refused in its backup, for a cause that was not found.
 
-During a removal, single ranges that are not moving stall for 0.4 to 1.8 s at a leader that also receives replicas. It refuses nothing, and no election occurs. **The cause is open;** candidates are
-the queue for slow entries, and the memory for loaded entries that learners hold. Four cold nodes at 4,500 writes/s reproduce it:
+During a removal, ranges that were not moving stalled for 0.4 to 1.8 s at a leader that also received replicas. We wrongly suspected the queue for slow entries, the memory
+for loaded entries, and the pacing. Four cold nodes at 4,500 writes/s reproduced it:
 
 | Variant | Write p99, longest (ms) | Failed |
 | --- | --- | --- |
@@ -90,6 +90,47 @@ the queue for slow entries, and the memory for loaded entries that learners hold
 | That of restores again, and no pacing of log reads for followers within 256 entries | 439, 1,444 | 0 |
 
 Neither change was kept.
+
+### The stall was a starved flush
+
+A recording of monitor waits showed the workers in `BufferedStore.writeToBuffer`, 22 times for up to 873 ms. Copied rows had filled the active buffer to 85%, where they
+waited, and clients' writes filled the rest. The previous buffer's flush ran at nice 12 beside the compiler at nice 0, and got 3% of the core. The CPU time
+that the blocked workers gave up went to the compiler too. A cold cluster without any event had a stall of 1.7 s that looked the same.
+
+Copies now wait from 60%, and from there the flush threads have the workers' priority. A later recording of an addition and a removal had no such wait of 100 ms. It also had the compiler changes below, so the
+gain was not measured by itself. A process without `RLIMIT_NICE` gets only the first half. A flush that always has that priority would
+[raise the ordinary p99](thread-priorities.md#options).
+
+### A removed leader chose the new replica
+
+A leader that a move removed handed over to the voter with the longest log. That could be the move's target, which is promoted with up to 1,000 unapplied entries, and it bypassed `ServiceRamp`.
+In one addition, writes waited 1.6 s while the cold node reported an apply backlog of 1.5 s in its first range; the link is inferred. An old voter now comes first, at the cost of a second transfer.
+
+### The compiler
+
+Of the optimizing compiler's time, only a quarter went into methods that it had compiled before. Most went into inlining the same 6 to 9 KB of bytecode into several callers. Three nodes of one
+cluster, each with other options, at 4,000 writes/s, one run:
+
+| | Compiler, CPU s until it is quiet | In the first repair | Loop and workers afterwards, % of a core |
+| --- | --- | --- | --- |
+| Default | 45, after 130 s | 4.0 | 34.4 |
+| **Less inlining** | 20, after 60 s | 1.7 | 35.7 |
+| And no traps | 18, after 50 s | 1.4 | 37.2 |
+
+Less inlining is now the default below two CPUs a node (`CompilerOptions`). Larger nodes keep the 4%.
+
+A lower priority for the compiler [had been the wrong guess](maintenance-bursts.md#reproduced-on-36-nodes) on saturated machines. On a node with headroom it still gets all idle time. So
+`CompilerPriorityPolicy` lowers it only during jobs and moves, and only while writes do not lag. Write p99 in ms at 3,500 writes/s, with less inlining, one run each. No request failed:
+
+| Compiler | Build | Repair | Backup | Restore | Add | Remove |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nice 0 | 192 | 82 | 155 | 186 | 64 | 87 |
+| Nice 12 throughout | 75 | 52 | 233 | | 29 | 64 |
+| **The policy** | 119 | 95 | 214 | 142 | 69 | 147 |
+
+**The policy's own gain is within the noise of these runs,** whose client shared one core with the drill's commands, beside other work on the host.
+
+A backup's files had 3 MiB, which is a humongous allocation in a heap with regions of 4 MiB. A node of `1g` then had five collections a second, instead of one. The files now have 1.75 MiB.
 
 ## Grey failures
 
