@@ -41,7 +41,7 @@ public final class NodeHealth {
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
     private final LongHashSet lostPeerIds = new LongHashSet();
-    private final Long2LongHashMap paddedPingNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Long2LongHashMap returnPingNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
     private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
@@ -82,9 +82,9 @@ public final class NodeHealth {
         return areAllPeersSilent;
     }
 
-    /** Returns whether {@code peerId} has yet to answer the padded ping that it was sent when it last returned. */
-    public boolean isPaddedPingUnanswered(long peerId) {
-        return paddedPingNanosByPeerId.containsKey(peerId);
+    /** Returns whether {@code peerId} has yet to answer the ping that it was sent when it last returned. */
+    public boolean isReturnPingUnanswered(long peerId) {
+        return returnPingNanosByPeerId.containsKey(peerId);
     }
 
     /** Returns the duration of the last {@link QueueProbe}. */
@@ -147,25 +147,34 @@ public final class NodeHealth {
     private void sendPings(long nowNanos, List<Long> peerIds) {
         int peerCount = peerIds.size();
         int firstIndex = runtime.random().nextInt(peerCount);
-        sendMessage(peerIds.get(firstIndex), HealthMessage.Kind.PING, nowNanos);
+        sendPing(peerIds.get(firstIndex), nowNanos);
         if (peerCount > 1) {
             int secondIndex = (firstIndex + runtime.random().nextInt(1, peerCount)) % peerCount;
-            sendMessage(peerIds.get(secondIndex), HealthMessage.Kind.PING, nowNanos);
+            sendPing(peerIds.get(secondIndex), nowNanos);
         }
     }
 
-    /** A padded ping makes a link that loses large packets fail again at once, so that {@link Connectivity} finds it flapping. */
+    /**
+     * With the padding, all links of a node that loses large packets fail at about the same time. Otherwise each fails when it happens to
+     * carry one, and the node leads ranges that ever fewer peers reach.
+     */
+    private void sendPing(long peerId, long nowNanos) {
+        var ping = new HealthMessage(HealthMessage.Kind.PING, nowNanos, delayNanos);
+        transport.send(peerId, Channel.HEALTH, writer -> {
+            ping.writeTo(writer);
+            writer.writeRaw(new byte[PING_PADDING_BYTES]);
+        });
+    }
+
+    /** {@link Connectivity} counts a link that has returned only once it has passed a ping. */
     private void handleReachabilityChange(long peerId, boolean isReachable) {
         if (!isReachable) {
             lostPeerIds.add(peerId);
-            paddedPingNanosByPeerId.remove(peerId);
+            returnPingNanosByPeerId.remove(peerId);
         } else if (lostPeerIds.remove(peerId)) {
-            var ping = new HealthMessage(HealthMessage.Kind.PING, runtime.getNowNanos(), delayNanos);
-            paddedPingNanosByPeerId.put(peerId, ping.pingNanos());
-            transport.send(peerId, Channel.HEALTH, writer -> {
-                ping.writeTo(writer);
-                writer.writeRaw(new byte[PING_PADDING_BYTES]);
-            });
+            long nowNanos = runtime.getNowNanos();
+            returnPingNanosByPeerId.put(peerId, nowNanos);
+            sendPing(peerId, nowNanos);
         }
     }
 
@@ -187,8 +196,8 @@ public final class NodeHealth {
         if (elapsedNanos < 0) {
             return;
         }
-        if (isPaddedPingUnanswered(senderId) && reply.pingNanos() - paddedPingNanosByPeerId.get(senderId) >= 0) {
-            paddedPingNanosByPeerId.remove(senderId);
+        if (isReturnPingUnanswered(senderId) && reply.pingNanos() - returnPingNanosByPeerId.get(senderId) >= 0) {
+            returnPingNanosByPeerId.remove(senderId);
         }
         distances.recordRoundTrip(senderId, elapsedNanos, runtime.getNowNanos());
         long excessNanos = elapsedNanos - distances.getDistanceNanos(senderId);

@@ -163,7 +163,7 @@ final class Shard {
                 new QueueProbe(runtime, environment.raftLog()),
                 () -> applyBacklog.measureBacklogNanos(getReplicas().listMembers()));
         this.connectivity = new Connectivity(
-                runtime, transport, this::getMetadata, loads::isInFullService, health::isPaddedPingUnanswered);
+                runtime, transport, this::getMetadata, loads::isInFullService, health::isReturnPingUnanswered);
         this.feedSource = new FeedSource(
                 new SourceEnvironment(
                         runtime, maintenanceBudget, shared.faults(), shared.counters(), shared.chunkPermits()),
