@@ -73,6 +73,10 @@ final class LeadershipTransfer {
         if (target != null && isTimeoutNowDue && target.hasSentAllEntries()) {
             isTimeoutNowDue = false;
             replica.output.sendMessage(target.followerId, new Message.TimeoutNow(replica.getTerm()));
+            if (!replica.getMembership().isVoter(replica.id)) {
+                // A removed leader gets no vote request, so only the rejection of a heartbeat tells it of the new term.
+                target.sendHeartbeat(0);
+            }
         }
     }
 

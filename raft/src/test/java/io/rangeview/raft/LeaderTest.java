@@ -196,6 +196,21 @@ class LeaderTest {
     }
 
     @Test
+    void removedLeaderFollowsItsHandoverWithAHeartbeat() {
+        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L)))).isTrue();
+        replica.completeSyncs();
+        acknowledge(3, 2);
+        acknowledge(4, 2);
+        acknowledge(4, 3);
+        replica.takeMessages(3, Message.Heartbeat.class);
+        acknowledge(3, 3);
+
+        assertThat(replica.takeMessages(3, Message.class))
+                .<Class<?>>extracting(Message::getClass)
+                .endsWith(Message.TimeoutNow.class, Message.Heartbeat.class);
+    }
+
+    @Test
     void nominatesVoterWithLongestLogWhenItCloses() {
         proposeCommands(2, 1);
         acknowledge(3, 2);
