@@ -54,6 +54,10 @@ final class HeldWrites {
 
     /** As {@link #startWrite}, after the node of the last attempt has become unreachable. One write of each range searches for its successor. */
     void restartWrite(Call write) {
+        LeaderSearch search = searchesByRange.get(write.getRange());
+        if (search != null && search.callId() == write.getId()) {
+            endLeaderSearch(write.getRange()); // It would otherwise wait for its own search, until its deadline.
+        }
         boolean startsSearch = findHoldCause(write.getRange()) == null;
         startWrite(write);
         if (startsSearch && write.getTargetId() != ShardRuntime.NO_NODE) {

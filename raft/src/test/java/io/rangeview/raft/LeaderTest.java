@@ -197,7 +197,8 @@ class LeaderTest {
 
     @Test
     void removedLeaderFollowsItsHandoverWithAHeartbeat() {
-        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L)))).isTrue();
+        assertThat(node.changeMembership(Membership.ofVoters(1, List.of(2L, 3L, 4L))))
+                .isTrue();
         replica.completeSyncs();
         acknowledge(3, 2);
         acknowledge(4, 2);

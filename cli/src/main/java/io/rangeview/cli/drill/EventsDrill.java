@@ -102,7 +102,8 @@ final class EventsDrill {
                 yield this::restoreTable;
             }
             case ARCHIVE -> {
-                runJob(client -> client.startBackup(BackupRequest.createForBackup(backupDirectory.toString(), true, 0)));
+                runJob(client ->
+                        client.startBackup(BackupRequest.createForBackup(backupDirectory.toString(), true, 0)));
                 yield this::runAndCancelArchive;
             }
             case ADD -> this::addNode;

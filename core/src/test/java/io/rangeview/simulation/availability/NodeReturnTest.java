@@ -151,6 +151,21 @@ final class NodeReturnTest {
     }
 
     @Test
+    void writeThatSearchesForALeaderContinuesAfterItsNodeBecomesUnreachable() {
+        network.setFilter((_, _, channel, _) -> channel == Channel.RAFT);
+        cluster.runFor(Duration.ofMillis(1200));
+        network.isolate(machine.getAddress());
+        cluster.runFor(Duration.ofMillis(700));
+        List<CompletableFuture<Void>> writes =
+                IntStream.range(0, 16).mapToObj(id -> startWrite(peer, id)).toList();
+        cluster.runFor(Duration.ofMillis(20));
+        network.setFilter((_, _, channel, _) -> channel == Channel.LEADERS);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
+    }
+
+    @Test
     void sendsTheHeldWritesAfterAShortSilence() {
         network.isolate(machine.getAddress());
         cluster.runFor(Duration.ofMillis(550));
@@ -196,7 +211,7 @@ final class NodeReturnTest {
     }
 
     @Test
-    void testsALinkWithALargeMessageWhenItReturns() {
+    void testsALinkWithALargeMessageWhenItReturnsAndAfterwards() {
         List<Integer> messageSizes = new ArrayList<>();
         isolateMachine(Duration.ofSeconds(3));
         network.setFilter((_, _, channel, bytes) -> {
@@ -207,8 +222,14 @@ final class NodeReturnTest {
         });
         cluster.runFor(Duration.ofSeconds(2));
 
-        assertThat(messageSizes).anyMatch(size -> size > 1_500);
-        assertThat(messageSizes.getLast()).isLessThan(100);
+        assertThat(messageSizes.getFirst()).isGreaterThan(1_500);
+
+        messageSizes.clear();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(messageSizes)
+                .as("sizes of later pings and replies")
+                .anyMatch(size -> size > 1_500)
+                .anyMatch(size -> size < 100);
     }
 
     @Test
