@@ -138,7 +138,7 @@ All ran on one machine. Except for the drills of b449abbc, other tests kept thei
 | b449abbc | `drill failover --nodes 60 --rounds 2 --rate 1000 --rows 20000`, on `512m` nodes | Passed |
 | df849123 | `scripts/simulate --first-seed 7200000 --count 1500` | Seed 7200893 [failed](../bugs/drift/unlisted-wait-after-passed-audit.md) |
 | e48b4f02 | Seeds 7300000 to 7302499 | Passed |
-| af08b28e | History checker, seed 790945, 1,000 s | As in [guarantees.md](../../docs/guarantees.md#how-they-are-checked) |
+| af08b28e | History checker, seed 790945, 1,000 s | [Below](#counts-up-to-9216da41) |
 | cf28c67f | `chaos --seed 990401 --shards 2 --rounds 10`; seeds 6001085 and 6002630 | Passed |
 
 ## Layouts, range stores and full disks, before 0.4.0
@@ -186,3 +186,63 @@ These ran on 9216da41. The history checker passed seed 862419 in 480 s with 22 k
 | --- | --- | --- |
 | `witness_drift` 93 | An acknowledged delete is lost | A replica skipped it by injection while the third was down, and then needed a snapshot. The intact replica had [trimmed the entries of its audit](../bugs/drift/trimmed-audit-entries.md), and the simulated operator kept the wrong one. Fixed |
 | `witness_layout_changes` 190 | A replica move misses the recovery timeout | [One worker task for each chunk](../bugs/membership/slow-snapshot-chunks.md). Fixed |
+
+## Counts up to 9216da41
+
+| Method | Build | Runs and faults | Acknowledged writes | Checked reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| Simulation | 0.4.0 (9216da41) | 200 seeds | 413,604 | 424,720 | Two failed. In one, the operator kept a drifted replica, and so lost a write. In the other, a replica's copy did not finish in time |
+| History checker | 0.4.0 (9216da41) | 22 kinds of fault | 112,771 | | No loss. Its only violations were rows that moved between the view partitions of one read |
+| Simulation | Before 0.3.0 (df849123) | 1,500 seeds | 3,194,573 | 3,322,872 | No wrong answer. One seed failed with a [stall that `status` did not list](../bugs/drift/unlisted-wait-after-passed-audit.md), and now does. 83 stalls needed `confirm-disks`, and 97 `recover-range` |
+| Simulation | Before 0.3.0 (e48b4f02) | 2,500 seeds | | | No violation |
+| Chaos | Before 0.3.0 (cf28c67f) | 10 rounds | 107,955 | 45,727 | No violation |
+| History checker | Before 0.3.0 (af08b28e) | All 29 kinds of fault, on an overloaded machine | 239,795 | 235,184 | No loss. 17 Java retries and 4 pipelined conditions followed a later write. 112 writes failed during resizes, and 36 with one node dead. 2,376 reads of several partitions repeated or omitted a row that moved between them |
+| `drill failover`, `resize` and `hot-partitions` | Before 0.3.0 (b449abbc) | One run each with 6 nodes on otherwise idle cores, and `failover` with 60 | | | Passed. On busy cores, `failover` fails with refusals and slow recoveries |
+| Separate machines | 0.2.0 or earlier | Power loss on two racks, and then on all nodes | 79,587 | 110,412 | No violation |
+
+## Release 0.4.0
+
+A model that had written none of the product ran these on real processes. Unless stated, the nodes and clients shared three to five cores with other clusters, so the runs measure no latency.
+
+### The feature client
+
+Each logged batch also appends its id to a list in every partition that it writes, so the final scan gives the order. The checker replays that on a model. An index lookup or view read must match versions that its times allow, and a
+view read one definition that the swaps allow. Each increment has a random amount, so a sum names its increments. Each stream is read twice, once through consumer restarts, and must have exactly the model's changes. Restored times
+are chosen inside slow batches and large deletes, and must be prefixes. Schema changes, swaps, truncations, `undrop` and restores run throughout.
+
+| Build, seed | Cluster and faults | Changes | Restored times | Swaps | Result |
+| --- | --- | --- | --- | --- | --- |
+| c67e3c80, 4801 | Three nodes upgraded in turn, one rolled back, an early `--finalize`, a pause, a partition, an empty and an old disk. The archive's S3 server (rclone) is killed and paused | 139,807 | 16 | 20 | No violation. One paged read was told to start again, with a message that names a swap |
+| 4fce9a46, 4802 | An upgrade, a kill of all nodes during its finalization, a refused rollback, an empty disk. The Kafka worker is killed twice and paused | 76,944, also in Kafka | 12 | 16 | No violation |
+| 7597a36f, 4804 | Five nodes with range stores, from witnesses to five replicas, back, and to three. Pairs are killed, paused, cut off, emptied and given old disks | 151,866 | 11 | 24 | No violation |
+| bec058c4, 4805 | Three sites of one node, 64 ranges. A site is cut off, emptied, killed and paused; a node is added, and one removed | 114,854 | 14 | 8 | No loss or wrong answer. Three recoveries missed the client's 90 s |
+
+In the last run, at a load average of 200, the emptied node had its base ranges after two minutes, but then completed only about six ranges a minute of its 12 or more views and indexes. Builds stayed at "192 of 192 units" meanwhile, so an `undrop` waited
+for over 200 s. So did `remove-node`. Two more `undrop` commands reported an unknown outcome.
+
+Two mistakes were the tester's. A first run of seed 4802 stopped all nodes after the finalization, because the patched "next release" had no entry format for its feature version. And the last step of seed 4804 emptied two disks after
+the change to three replicas; the range refused reads, as documented, and the record up to there was checked.
+
+The checker reported each of ten edits: a missing, stale or extra view row, an empty lookup, a wrong count, a partial and a reordered large batch, a shifted restore time, and a lost and a repeated change.
+
+### Directed tests
+
+| Question | Method | Before the fix | After it |
+| --- | --- | --- | --- |
+| Do [batches follow real time](transactions.md)? | A pause of 200 ms delays one prepare of a batch, while a second batch is read | 131 of 157 trials violate it (7597a36f) | 0 of 142 (bec058c4) |
+| Does a [resent increment](indistinguishable-histories.md#a-resent-increment) count once? | A proxy breaks the connections of 20 | 40 are stored (c67e3c80) | 20, also with three partitions (7597a36f) |
+| Does `restore --at` give the roles of its time? | Role changes through a paused job, an unreachable location, kills, pauses, empty disks and a replaced job | Not run | 48 times are equal; 5 in the gap of a cancelled job are refused (c84baa03) |
+
+### A bug in the history checker
+
+On saturated cores, it twice reported `bank_final_transfer_partial`, once on 410a3f93. Those histories were not kept. Each named one account while the sum was right, which no partial transfer explains. Three more overloaded runs gave
+19 such accounts. Each held a plain write with an unknown outcome that only the final scan had seen, and the checker counted only earlier reads as evidence that such a write was applied.
+
+It now counts scans too. It is also stricter: it had never required a scan or a backup to hold the acknowledged plain writes. Five new edits of a history test both changes.
+
+### The history checker's runs
+
+| Build, seed | Cluster | Result |
+| --- | --- | --- |
+| 410a3f93, 1 to 3 | Six cold nodes on three cores, 15 s without a fault | Failed: 69% to 92% of the view reads were refused, and no transfer was applied |
+| 4fce9a46, 4803 | Four nodes on three cores, five faults | No loss or wrong answer in 14,692 acknowledged writes. Failed: 139 of 206 view reads were refused in the first 15 s, and 1,109 of 5,405 writes failed during a resize |

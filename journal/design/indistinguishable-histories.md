@@ -61,3 +61,20 @@ A third model, which wrote none of these protocols, checked all arguments by rea
 | An added field | A cost too: refusing short values is never wrong. The stored row is a signal, so a write that would erase the field is [now refused](../bugs/cql/prepared-marker-fields.md). Without a stored field, a refusal would stop ordinary work |
 | `move-node` on a copy | Holds for the command. The operator knows which history it is |
 | A line above a CSV header | The lines are equal, but a refusal is right in both, and `import` now gives one |
+
+## A resent increment
+
+The Python driver's resend of an [increment](counters.md) was listed as a limit of any server, because it has the bytes and the address of another process's increment with the same timestamp. A fourth model checked that.
+
+**It does not hold.** The two requests are equal, but their drivers are not: a resend has used the default policy's only retry, and does not answer a [challenge](late-attempts.md). A proxy between Python 3.25 and real nodes showed that first.
+The nodes now send the challenge, with the same results.
+
+| Acknowledged; timed out; stored | Without a challenge | With it |
+| --- | --- | --- |
+| 20 increments whose connections break | 20; 0; **40** | 0; 20; 20 |
+| 20 pairs with equal timestamps | 40; 0; 40 | 40; 0; 40 |
+| The same with a policy that never retries | 40; 0; 40 | 20; 20; 20 |
+
+The last row is the cost. With the default policy, six processes sent 90,000 increments to one counter; all were acknowledged and stored.
+
+That model read the other arguments too, and found no further signal. Two listed limits are costs, as the third review says: an added field, and a speculative execution whose first attempt a busy range has evicted.
