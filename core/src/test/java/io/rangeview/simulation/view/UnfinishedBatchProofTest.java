@@ -1,0 +1,89 @@
+package io.rangeview.simulation.view;
+
+import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Tokens;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.ClusterFixtures;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A SERIAL read of one table's view, while a logged batch on another table is unfinished. */
+final class UnfinishedBatchProofTest {
+    private static final Table OTHER_TABLE = Shipments.TABLE.withId(3).withName(Shipments.KEYSPACE, "other");
+    private static final Table OTHER_VIEW = DRIVER_VIEW
+            .withId(4)
+            .withName(Shipments.KEYSPACE, "other_by_driver")
+            .withView(DRIVER_VIEW.view().withBaseTableId(OTHER_TABLE.id()));
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+
+    @Test
+    void succeedsIfTheTableOfTheBatchHasNoView() {
+        assertReadSucceedsDuringBatch();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[SERIAL read of the other view]")
+    void succeedsIfTheTableOfTheBatchHasAView() {
+        cluster.createView(DRIVER_VIEW);
+
+        assertReadSucceedsDuringBatch();
+    }
+
+    private void assertReadSucceedsDuringBatch() {
+        cluster.waitFor(cluster.call(
+                cluster.getMachine(0),
+                node -> node.getDatabase().changeSchema(schema -> schema.withTable(OTHER_TABLE))));
+        cluster.createView(OTHER_VIEW);
+        Machine coordinator = getLeader(0);
+        int remoteId = IntStream.range(1, 100)
+                .filter(id -> !getLeader(id).equals(coordinator))
+                .findFirst()
+                .orElseThrow();
+        // Only the remote part's prepare and its vote pass. The coordinator's requests to itself are no messages.
+        var messageCount = new AtomicInteger();
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, _, channel, _) -> channel == Channel.REQUEST && messageCount.incrementAndGet() > 2);
+        List<PartitionWrite> parts = List.of(createPart(0), createPart(remoteId));
+        var _ = cluster.call(coordinator, node -> node.getDatabase().writeBatch(parts));
+        cluster.runFor(Duration.ofMillis(50));
+
+        CompletableFuture<ReadResult> read = cluster.startRead(coordinator, OTHER_VIEW, 0, true);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.listRows(Shipments.TABLE)).hasSize(1);
+        assertThat(read).as("SERIAL read of the other view").isCompleted();
+    }
+
+    private PartitionWrite createPart(int id) {
+        return new PartitionWrite(
+                Shipments.TABLE.id(),
+                cluster.getCluster().getLatestMetadata().schema().version(),
+                List.of(Values.encodeInt(id)),
+                List.of(ShipmentCluster.createUpsert(0, 1, 1)),
+                WriteTimestamp.NONE,
+                true);
+    }
+
+    private Machine getLeader(int id) {
+        var metadata = cluster.getCluster().getLatestMetadata();
+        int range = metadata.getLayout().getRange(Tokens.computeToken(Values.encodeInt(id)));
+        return ClusterFixtures.findMachine(cluster, metadata.ranges().get(range).preferredLeaderId());
+    }
+}
