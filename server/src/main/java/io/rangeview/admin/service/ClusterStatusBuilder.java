@@ -446,7 +446,11 @@ final class ClusterStatusBuilder {
     }
 
     private void checkQuorums(QuorumSummary quorums) {
-        for (ClusterStatus.Wait wait : quorums.listWaits()) {
+        // The commands that end a range's wait need the metadata group, so its remedy comes first.
+        List<ClusterStatus.Wait> waits = quorums.listWaits().stream()
+                .sorted(Comparator.comparing(wait -> !wait.metadata()))
+                .toList();
+        for (ClusterStatus.Wait wait : waits) {
             String groups = wait.metadata() ? "metadata group" : "ranges " + formatRanges(wait.ranges());
             problems.add(groups + ": " + quorums.describeWait(wait));
         }

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterMonitorTest {
@@ -185,6 +186,38 @@ class ClusterMonitorTest {
         assertThat(refreshAfter(1000).availability())
                 .isEqualTo(new Availability(
                         Level.DEGRADED, "1 node down", "Requests can fail in 1 range until a replica is restored."));
+    }
+
+    @Test
+    void showsTheFirstStepsUntilARowIsWritten() {
+        setWriteCount(1, 0);
+        setWriteCount(2, 0);
+        setWriteCount(3, 0);
+        assertThat(refreshAfter(1000).isNew()).isTrue();
+
+        setWriteCount(2, 1);
+
+        assertThat(refreshAfter(1000).isNew()).isFalse();
+    }
+
+    @Test
+    void listsTheRecoveryOfTheMetadataBeforeThatOfRangesAndAdvisesNoNewNode() {
+        node.statuses.keySet().retainAll(List.of(1L));
+        node.setStatus(1, true, 0, List.of(0, 1));
+        NodeStatus status = node.statuses.get(1L);
+        List<QuorumStatus> waits = Stream.of(1, -1)
+                .map(groupId ->
+                        new QuorumStatus(groupId, true, List.of(), QuorumStatus.WaitCause.NO_MAJORITY, List.of(2L, 3L)))
+                .toList();
+        node.statuses.put(1L, FakeNode.createStatus(1, status.replicas(), waits, status.views()));
+
+        List<String> problems = ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 0)
+                .problems();
+
+        assertThat(String.join("\n", problems)).containsSubsequence("recover-metadata", "recover-range");
+        assertThat(refreshAfter(1000).missingNodes())
+                .extracting(MissingNode::replacement)
+                .containsOnly(MissingNode.Replacement.UNDECIDED);
     }
 
     private Dashboard refreshAfter(long delayMillis) {
