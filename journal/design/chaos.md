@@ -46,6 +46,21 @@ All on one shared 32-core machine, at load averages of 40 to 110. The first row 
 Seeds 1 and 2 first ended at the HTTP bug. After the fix, seed 2 passed 42 rounds and was stopped before its final scan to
 free the machine for newer code.
 
+## Layouts
+
+`layout-change` is an activity, so every fault can meet it. It changes back afterwards, which keeps the run's layout for the other rounds. A range may have three voters meanwhile, so `lost-node` and `two-disks` then take one node.
+These runs had 4,000 rows and 150 writes/s, on four busy cores. None had a violation.
+
+| Seed | Layout | Faults | During | Rounds | Acknowledged writes | Answered reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3201 | Witnesses, seven nodes | `lost-node`, `old-disk`, `two-disks`, `dead-and-restart`, `range-majority` | `layout-change`, `build` | 10 | 75,561 | 51,802 |
+| 3202 | Five replicas, seven nodes | The same | The same | 10 | 71,650 | 37,159 |
+| 3203 | Three replicas, six nodes | `whole-cluster` instead of `two-disks` | The same | 10 | 36,494 | 17,641 |
+| 3204 | Witnesses, seven nodes, `range_store_min_size=256k` | All | All | 21 | 86,581 | 54,827 |
+| 3205 | Three replicas, six nodes | 13 others | `layout-change` | 13 | 42,239 | 31,983 |
+
+Beside them, 266 simulation seeds passed: 42 of each scenario with sites, and 14 of each of ten with five voters, old disks or full disks. Three of the mixed ones needed `confirm-disks`.
+
 ## Not covered
 
 - SIGKILL keeps the page cache, so only the simulation loses unsynced writes. Clocks and slow disks are also only there.

@@ -68,9 +68,9 @@ Runs with 32,000,000 small rows and with one range of 2,000,000 large ones reach
 
 | Test | Result |
 | --- | --- |
-| A range of 14 GB copies as fast as one of 1.4 GB | Only the small one has a result |
+| A range of 14 GB copies as fast as one of 1.4 GB | Not run at that size. On four shared cores, one of 2.4 GB took 6.2 to 6.6 CPU s a GB, and one of 0.2 GB 16 to 19 |
 | CPU time for each row at 75 million rows | Not run |
-| One machine receives a neighbour's 116 GB | Not run. One node received 34 GB in five restores, which took 28 s together |
+| One machine receives a neighbour's 116 GB | Not run. One node received 34 GB in five restores, which took 28 s together. With TLS, no load, and three nodes on four shared cores, it received 45 GB in 26 restores: 359 s from the kills until healthy, at 5.7 to 12.8 CPU s a GB |
 | 60 nodes: fan-out, an empty return, a peer that is down | `PlannerTest` and `PeerCopyTest`; not on processes |
 | 6,000 blob files from small flushes | Not run. Flushes append, so a range has few files, but each flush is still a sorted run, and the check needs 256 KiB of page cache for each |
 | The minimum rate, with the longest pauses | `MaintenanceBudgetTest`: a neighbour's share of 1,970 GB in under 55 minutes |

@@ -86,6 +86,8 @@ Whether the transfers contribute is not known.
 Two more observations. The preferred site's restarted nodes had served no client when they got all 75,000 writes/s at once, and refused about 76,000 writes in the warm-up. And 2.2 GB of live rows took 5 to 6 GB of a disk,
 with a change log of up to 2 GB and 1 GB of Raft log, so 8 GB was too little.
 
+With the change, `scripts/test-sites` met all its targets once, at 2,000 writes/s on one core a node. It was not repeated at 4,500, where the busy machine had refused 31,318 writes before the loss and 2,128 in the return.
+
 ## Wrong guesses
 
 - That view reads of 33 ms were the server's. The Python driver leaves Nagle's algorithm on, so a read waited in the client for the answer to the previous write on its connection.
