@@ -41,17 +41,21 @@ final class NodeTables {
                         .addRegular("text", "partitioner")
                         .addRegular("inet", "broadcast_address", "listen_address", "rpc_address")
                         .addRegular("int", "broadcast_port", "listen_port", "rpc_port")
-                        .buildTable(this::readLocalRow),
+                        .buildTable(new NodeRowCache(database::getMetadata, this::readLocalRow)::getRows),
                 defineNodeTable("peers")
                         .addPartitionKey("inet", "peer")
                         .addRegular("inet", "preferred_ip", "rpc_address")
-                        .buildTable(() -> readPeerRows(false)),
+                        .buildTable(
+                                new NodeRowCache(database::getMetadata, metadata -> readPeerRows(metadata, false))
+                                        ::getRows),
                 defineNodeTable("peers_v2")
                         .addPartitionKey("inet", "peer")
                         .addClustering("int", "peer_port")
                         .addRegular("inet", "native_address", "preferred_ip")
                         .addRegular("int", "native_port", "preferred_port")
-                        .buildTable(() -> readPeerRows(true)));
+                        .buildTable(
+                                new NodeRowCache(database::getMetadata, metadata -> readPeerRows(metadata, true))
+                                        ::getRows));
     }
 
     private static SystemTableBuilder defineNodeTable(String name) {
@@ -61,8 +65,7 @@ final class NodeTables {
                 .addRegular("set<text>", "tokens");
     }
 
-    private List<SystemRow> readLocalRow() {
-        ClusterMetadata metadata = database.getMetadata();
+    private List<SystemRow> readLocalRow(ClusterMetadata metadata) {
         AdvertisedNode node = findLocalNode(AdvertisedNode.listNodes(metadata));
         InetAddress address = node.cqlAddress().getAddress();
         int internodePort = node.getNewestMember().info().internodePort();
@@ -81,8 +84,7 @@ final class NodeTables {
                 .putInt("rpc_port", node.cqlAddress().getPort()));
     }
 
-    private List<SystemRow> readPeerRows(boolean hasPorts) {
-        ClusterMetadata metadata = database.getMetadata();
+    private List<SystemRow> readPeerRows(ClusterMetadata metadata, boolean hasPorts) {
         List<AdvertisedNode> nodes = AdvertisedNode.listNodes(metadata);
         InetSocketAddress localAddress = findLocalNode(nodes).cqlAddress();
         AdvertisedTokens tokens = new AdvertisedTokens(metadata);
