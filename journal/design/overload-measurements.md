@@ -43,3 +43,7 @@ taskset -c 3 bin/rangeview bench --sessions 1 --profile full --rows 20000 --lag-
 With 30,000 requests in flight for ten minutes, one run of `projected` fell from a peak of 7,281 to 2,262 acknowledged writes/s. 56,238 writes had an unknown outcome,
 and 80,310 reads failed. No read was refused or wrong. The saturated client measured view lags of up to 34 s, which include its own queue.
 Afterwards no request failed, and the peak was 5,588 writes/s, with the client's CPU still saturated.
+
+One run of `projected` repeated this on release 0.4.0 (5a3a073d), with `--warm-up-seconds 10`. Three nodes with their files in memory shared two CPUs with the client and other work.
+The peak was 5,762 writes/s. During the overload the client sent 8,350 writes/s, and 3,864 were acknowledged; one interval of 5 s had only 1,226. 37 writes had an unknown outcome, 12 base reads timed out,
+and no read was refused. The highest view lag was 3.7 s, and the highest latency from the schedule 37 s. Afterwards no request failed, and the final check found no violation.
