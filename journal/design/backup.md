@@ -85,3 +85,16 @@ makes no difference. Reaching 100 probably needs rows that bypass the logs.
 
 Later profiles, one each, agree. An idle cluster restored 59 MB/s a node, with the check of the files included. The shard thread and the flush thread had a fifth of the
 CPU time each, and no step dominated. During a first backup, the JIT compilers took more CPU time than the backup's own threads.
+
+### Small rows
+
+One node on two cores backed up 1,400,000 rows of 87 B to memory.
+
+| State of the node | Seconds | If the budget charges no rows while there are no clients |
+| --- | --- | --- |
+| Just restarted | 2.6, 3.0, 2.8 | 3.0, 3.1, 2.4 |
+| Warm | 1.9, 1.7, 1.4, or 63 to 85 MB/s | |
+| Just after a client's request | 5.7, 6.1, 5.9 | 5.5, 6.1, 5.4 |
+
+The variant gained nothing, and was not kept. After a request, the budget starts at its minimum, which dominates a backup of seconds. Otherwise a row costs over 1 µs of CPU time, so 400 MB/s
+of such rows needs at least five cores. In a profile with rows of 400 B, advancing RocksDB's iterator took 38% of the CPU time, decoding and hashing 11%, and encoding 9%.

@@ -52,3 +52,27 @@ A consumer has at most 32 polls in flight, so with thousands of ranges the laten
 | `projected` with the manifest, 26 KB of JSON a change, first version | 8,300 |
 
 All three cores were busy: a whole small change took about 5 µs on the nodes, and 11 µs in the command, start and compilation included.
+
+### At saturation, and a longer stream
+
+Three `2g` nodes with 16 ranges on two cores of a busy machine. The load shared those cores, and ran in a closed loop for 20 s after each `ALTER TABLE`.
+
+| Server CPU, µs for each write, alternately | `cdc = false` | `cdc = true` | Of the means |
+| --- | --- | --- | --- |
+| `projected` | 118, 146, 128 | 173 (the first run), 156, 129, 138 | +14%, or +8% without the first |
+| `small`, uniform keys, no reads | 120, 155, 116 | 163, 146, 145 | **+16%** |
+
+The noise exceeds the distance to the target of 15%. In a profile of writes with `cdc = false`, none of 3,381 samples was in apply's code for streams or the archive.
+Outside apply, 17 were in code for image logs, while another table had a stream.
+
+The consumer and `wc` had two cores of their own:
+
+| `changes --from-start`, alternately | Before | Integers and timestamps without the JSON generator and `DateTimeFormatter` |
+| --- | --- | --- |
+| 610,000 changes of `small`: user CPU, s | 7.2, 8.8, 9.1 | 6.0, 8.0, 5.9 |
+| The same, changes/s | 109,000; 88,000; 84,000 | 102,000; 107,000; 116,000 |
+| 2,400,000 changes of such rows, 1,000 with equal values in each write: user CPU, s | 16.9, 17.6, 15.0 | 15.9, 16.8, 13.3 |
+| The same, changes/s | 162,000; 160,000; 137,000 | 154,000; 141,000; 144,000 |
+
+So that change saves CPU time, but does not raise the rate of a long stream, and the target of 200,000 is still missed. On the short stream, compilation took 43% of the command's CPU time.
+The guess that a long stream would therefore reach the target was wrong. With only the C1 compiler, the short stream took 5.9 and 8.8 s instead of 4.4 to 5.2.

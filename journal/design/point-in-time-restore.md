@@ -75,6 +75,25 @@ Loading the rows takes the rest. With that, the first restore is 15 to 24 times 
 At 3,000 writes/s, in three alternating pairs of 20 s, a write took 690, 607 and 619 µs of CPU time without the archive, and 672, 595 and 573 µs with it, so its cost is below the noise.
 Write p99 was 1,569 (still warming up), 60 and 60 ms without, and **169, 84 and 113 ms with it**. A round copies all ranges at once and is not paced, which may be the cause.
 
+### Small rows
+
+Three `2g` nodes with 16 ranges on two cores took 610,000 writes to 200,000 `small` rows in 60 s. Restores of the last time, without views, alternately:
+
+| Variant | Seconds |
+| --- | --- |
+| Unchanged | 10.4, 12.1, 9.4 |
+| Without clients, the maintenance budget charges only bytes, and no rows | 10.7, 12.9, 10.4 |
+| That, and eight entries in flight for each range instead of one | 9.9, 10.8, 11.0 |
+| `--verify-only`, which replays and merges all changes | 0.7 |
+
+The guess was that pacing or round trips limit an idle restore. Neither variant gained, and neither was kept. The whole restore stays 5 to 6 times faster than its writes, against a target of 10.
+Reading and replaying took 12% of the CPU time. The rest stores each row three times: apply 19%, flushes and the row cache 15%, the event loop 13% and garbage collection 21%.
+So the time follows the table's size, and only rows that bypass the logs would shorten it.
+
 ## Checks
 
 After that fix, 24 seeds of `--workload archive` from seed 200 passed, with 63 restored times. `chaos --archive` passed six rounds, with an emptied disk, an old disk and a restart of all nodes.
+
+`chaos --seed 35 --archive --change-stream --rows 5000 --rate 200 --ranges 32` passed all 20 faults on six nodes. It rebuilt the table from 195,412 changes, and restored four random times.
+An earlier run had failed in the check itself: it drew the moment between a view's drop and its creation, and expected the view. Such a time is no longer drawn.
+150 seeds of `--workload stream` from seed 100 passed.
