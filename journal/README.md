@@ -105,6 +105,7 @@ describes today's.
 - [Larger apply batches on followers](design/apply-pacing.md)
 - [Pacing builds, scrubs and restores](design/maintenance-pacing.md)
 - [What a build, a restore and a repair cost a large cluster](design/maintenance-bursts.md)
+- [Large clusters before 0.3.0](design/scale-before-0.3.0.md)
 - [The whole fault sequence on the design of 0.4.0](design/scale-sequence.md)
 - [Start time, idle cost and the memory limit](design/footprint.md)
 - [Garbage collection](design/garbage-collection.md)

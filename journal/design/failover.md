@@ -82,7 +82,7 @@ The logs record no transfer, so the evidence for that is `RollingRestartTest`, w
 Rejected without a run: counting a replaying node as slow, because after a restart of all nodes the first to finish would take every leadership
 and feed; and a 2 s wait before a slow node's transfer, because a replay can take longer.
 
-The rolling restart of every run, with the command in [Scaling](../../docs/scaling.md#growing-shrinking-and-restarting). Each of three machines
+The rolling restart of every run, with the command in [Scaling](scale-before-0.3.0.md#growing-shrinking-and-restarting). Each of three machines
 of 8 cores ran twice before the change and then twice after it, so the runs were not alternated. No answer was wrong in any.
 
 | Build | Machine | Write p99 (ms) | Longest write (ms) | Longest view lag (ms) | Failures |

@@ -1,7 +1,7 @@
 # Measuring the redesign on separate machines
 
 The simulation and local processes passed at each step of the redesign. Separate machines of two cores, 80% busy at half of
-their peak, still found the faults below. Every figure is one run. [Scaling](../../docs/scaling.md) has the method and the last figures.
+their peak, still found the faults below. Every figure is one run. [Scaling](scale-before-0.3.0.md) has the method and the last figures.
 
 ## What the machines found
 

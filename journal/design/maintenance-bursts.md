@@ -78,7 +78,7 @@ The third run's start was spoiled by the second run's client, which was still wr
 
 ## 300 nodes again
 
-The full test ran on 8587a86, with `-XX:+AlwaysPreTouch -XX:NewSize=400m`. [Scaling](../../docs/scaling.md#1-tb-on-300-nodes) has its figures. Failed writes fell from 207,000
+The full test ran on 8587a86, with `-XX:+AlwaysPreTouch -XX:NewSize=400m`. [Scaling](scale-before-0.3.0.md#1-tb-on-300-nodes) has its figures. Failed writes fell from 207,000
 to 555 in the restore, and from 387,000 to 16,300 in the build. The compiler stayed under 0.1 cores a node. The 294 remaining nodes then restarted on the same data
 with the first two changes below, and a machine's loss and the build's first 50 s were repeated. Their JVMs were cold, and `node_down_timeout` was 30 s.
 

@@ -4,7 +4,7 @@
 
 Every node subscribes to every base range for each view: 8,192 subscriptions a node at 4,096 ranges, and 200 feeds on each base
 replica. Anything per feed that a write, a proof or a metadata change triggers is multiplied by that. The machines are those of
-[scaling.md](../../docs/scaling.md). Each figure below is a single run.
+[scaling.md](scale-before-0.3.0.md). Each figure below is a single run.
 
 ## Found by reading and by the census
 
