@@ -33,9 +33,9 @@ The page showed only the proofs' bound: 308 to 493 ms for every view, also witho
 | The source times its own apply until the subscriber's acknowledgement | Not built. It needs no common clock, but a follower learns of a commit late and then lets entries accumulate, which is most of the lag |
 | A live frame carries the cluster time of its first entry, and the subscriber subtracts that after its write | Chosen. Each entry has that time already |
 
-The cost is 8 bytes and one callback for each frame, and one clock read for each batch of the view writer. Nothing is added to a write's own messages.
+The cost is 8 bytes and one callback for each frame, and one clock read for each batch of the view writer. Nothing is added to a write's own messages. Its CPU time was not measured.
 The figure starts at the proposal, where `bench` starts at the acknowledgement and includes its own read. On three nodes at 200 writes/s, on overloaded cores, `status` showed
-p50 21 ms and p99 110 ms, while `bench` had p99 67 to 103 ms in those seconds and p50 29 ms over the run. Cluster time keeps one wrong wall clock out of the figure: with an error of 0.4 s or an hour,
+p50 21 ms and p99 110 ms, while `bench` had p99 67 to 103 ms in those seconds and p50 29 ms over the run. In a second run, `status` showed p99 247 to 251 ms, and `bench` 225 to 475 ms. Cluster time keeps one wrong wall clock out of the figure: with an error of 0.4 s or an hour,
 `MeasuredLagTest` measures under 50 ms.
 
 A catch-up merges changes and has no times, and a stalled feed has no rows. So the bound stays beside the measurement.
