@@ -37,7 +37,16 @@ The share of leaderships is a percentage in the node's load report. Each leader 
 
 With one node in each of three sites, no added latency and 3,500 writes/s (43% of the peak), a site that returned after 15 s failed no request. The write p99 was 48 ms after a restart, and 106 ms after a partition.
 
-**A restart of all nodes into half of their peak still fails requests for 75 s,** with six nodes and the client on five cores, without the AOT cache. No warm node can take the clients, and the replay alone took 30 s.
+**A restart of all nodes into half of their peak still misses its limit of 30 s.** No warm node can take the clients. Six nodes and the client shared the cores, one run each:
+
+| | Cores | All nodes are ready after, s | The last request fails after, s |
+| --- | --- | --- | --- |
+| Without the AOT cache | 5 | 30 | 75 |
+| With [less inlining](#the-compiler) | 5 | 25 | 81 |
+| Also with the AOT cache and a longer wait for leaders | 6 | 13 | 31 |
+
+In the second run, one node opened its CQL port before any peer had connected, because a range without a leader delayed that for only 2 s. It then replayed its log under the load of all clients. A range with a long log
+now waits for up to 10 s. The third run does not tell its three differences apart. Between 10 and 20 s it acknowledged under a tenth of the writes, which is the next thing to examine.
 
 ## The AOT cache
 
@@ -132,6 +141,16 @@ A lower priority for the compiler [had been the wrong guess](maintenance-bursts.
 
 A backup's files had 3 MiB, which is a humongous allocation in a heap with regions of 4 MiB. A node of `1g` then had five collections a second, instead of one. The files now have 1.75 MiB.
 
+With all these changes, the run of this section's first table has a p99 of 62, 29, 59, 98, 24 and 116 ms, and no failed request. [Operations](../../docs/operations.md#planned-events) has the current figures.
+Raft messages and proofs still have no general priority over admitted work.
+
+### Two stalls around a handover
+
+The simulation found both in one seed, in which a move ended just after a node's death.
+
+- A removed leader gets no vote request. Until its next heartbeat, it refused writes and named itself as the leader, which overwrote its successor's announcement. A heartbeat now follows `TimeoutNow`.
+- If the node of a write that searched for a leader became unreachable, `HeldWrites` held that write for its own search, and the range's other writes with it, until the deadline.
+
 ## Grey failures
 
 Nine nodes, and a client that picks coordinators at random and retries `Unavailable` once. Failed writes, in the order of the changes:
@@ -145,7 +164,9 @@ Nine nodes, and a client that picks coordinators at random and retries `Unavaila
 | | | Such nodes also close the connection after a refusal | 0.2% |
 | A node loses packets over 1,500 bytes | 8% | A link that failed within 3 s counts only after 3 s | 1.6% |
 | | | It must outlast its previous connection | 1.5%. A node that refuses sends only small packets, so its links last. Not kept |
-| | | A padded ping on each returning link | 0.4% |
+| | | A padded ping on each returning link | 0.4%; later 1.1% |
+| | | That link counts only once the ping is answered | 2.6%. The links had failed one by one over 10 s, each at its first large message |
+| | | All pings are padded | 0.1%, and 9 failed writes in the whole fault instead of 53 and 119 |
 
 The known drivers retry on a replica in another rack, and closing would fail their requests in transit. So only other clients lose their connection.
 
