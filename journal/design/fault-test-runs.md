@@ -233,6 +233,25 @@ The checker reported each of ten edits: a missing, stale or extra view row, an e
 | Does a [resent increment](indistinguishable-histories.md#a-resent-increment) count once? | A proxy breaks the connections of 20 | 40 are stored (c67e3c80) | 20, also with three partitions (7597a36f) |
 | Does `restore --at` give the roles of its time? | Role changes through a paused job, an unreachable location, kills, pauses, empty disks and a replaced job | Not run | 48 times are equal; 5 in the gap of a cancelled job are refused (c84baa03) |
 
+### An hour's soak
+
+Three nodes of `768m` on 7597a36f took 300 `full` writes/s on 20,000 rows, with two views, an index, and a followed stream that retains 10 minutes. `bench` found no violation, and 6,167 index lookups returned only matching rows. The table has the highest node.
+
+| Minute | 5 | 15 | 30 | 45 | 60 |
+| --- | --- | --- | --- | --- | --- |
+| Anonymous resident memory, MiB | 536 | 560 | 579 | 582 | 583 |
+| Threads | 63 | 63 | 63 | 63 | 63 |
+| File descriptors | 249 | 306 | 425 | 504 | 596 |
+| Disk, MiB | 485 | 705 | 813 | 866 | 872 |
+
+Most new descriptors are the view store's blob files: each flush adds one, and only those below 64 KiB are merged at this size. The code keeps at most a quarter of the descriptor limit open for them, which the run did not reach.
+The disk use grew in the base store, probably by its change log, which is kept for three hours. So an hour shows no plateau of either. 1,014 writes were refused or timed out, in two minutes in which other clusters saturated the same cores.
+
+### The reproductions of earlier bugs
+
+Of 135 model-written scripts that are not in the repository, 127 passed on bec058c4. Two show the stock Java driver's [retry](java-driver-retries.md) replacing a later write. Four ended in a timeout of their own, and one needs release 0.1.0.
+In the last, a starved node that refuses a burst of requests had the banner "Outage: 1 node down" for one refresh. That happened in three of four runs, and in one of two on 0.3.0.
+
 ### A bug in the history checker
 
 On saturated cores, it twice reported `bank_final_transfer_partial`, once on 410a3f93. Those histories were not kept. Each named one account while the sum was right, which no partial transfer explains. Three more overloaded runs gave
