@@ -112,6 +112,7 @@ describes today's.
 - [A miscompiled key with compact object headers](design/compact-header-miscompilation.md)
 - [Encoded state and rows in apply](design/encoded-apply.md)
 - [How a node's threads share two CPUs](design/cpu-sharing.md)
+- [Less inlining by default](design/compiler-inlining.md)
 
 ### Speed and scale
 
@@ -119,6 +120,7 @@ describes today's.
 - [Speed of the write path](design/speed.md)
 - [The write figures before release 0.1.0](design/speed-before-0.1.0.md)
 - [The figures of commit 2a0f581](design/speed-after-0.1.0.md)
+- [The figures of releases 0.2.0 and 0.3.0](design/speed-before-0.4.0.md)
 - [Shapes other than `nilo`](design/breadth.md)
 - [Threading model and transport](design/threading-model.md)
 - [Changing machines](design/changing-machines.md)

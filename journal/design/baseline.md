@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `57d548f4b8ff2df1b0764b960b6b0cb1230e6833`: the first version that does the whole main job,
 and the one that was measured against Cassandra. Later versions are compared with it; the figures are in
-[performance.md](../../docs/performance.md).
+[the figures of 0.2.0](speed-before-0.4.0.md).
 
 It is a reference for speed only. Fault tests later found bugs in it that lose data; see [simulation.md](simulation.md)
 and [review-findings.md](review-findings.md). Its disk format was never released, and later commits do not open it.

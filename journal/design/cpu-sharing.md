@@ -25,7 +25,7 @@ At 72,000 writes/s the budget is 167 µs, and the nodes use 136 to 162. Three bu
 
 The compiler also still took 11 to 57 µs at the peak after 30 s, so short runs understate the peak.
 
-## Kept
+## The first changes
 
 | Change | By itself |
 | --- | --- |
@@ -48,7 +48,27 @@ Short slices for only the loop, the log writer and the workers had gained nothin
 
 The tail was worse in two pairs, but the host also took more time from the later build in all three. At 2,500 writes/s on each of three nodes, consecutive runs took 390 and 433 µs against 351 and 373 for an earlier build.
 Side by side in one cluster, the figures were 372 and 364 against 390 and 360 without the first two changes, and the loop, the workers and the log writer waited 16%, 21 to 29% and about 50% less for a CPU.
-The changes are kept for those shorter waits. Runs of minutes on a quiet host have yet to decide.
+
+## Decision
+
+**The short slices stay, and the busy loop's CPU (84d88c39) is removed.** Six nodes ran with both and with neither, in three alternating runs with 200,000 rows and `--serial-reads`.
+By estimate a loop counts as busy only from about 30,000 writes/s, so the lower rate shows the slices by themselves.
+
+| | Neither | Both |
+| --- | --- | --- |
+| 25,000 writes/s for 12 s: write p99, ms | 11.4; 10.4; 10.6 | 9.7; 10.0; 10.0 |
+| View lag p99 | 12.2; 11.2; 10.9 | 10.2; 10.3; 10.8 |
+| µs a write | 276; 263; 265 | 268; 273; 281 |
+| 40,000 writes/s for 25 s: write p99 | 32.2; 35.1; 19.3 | 22.6; 24.5; 23.3 |
+| View lag p99 | 84; 38; 32 | 50; 42; 59 |
+| `SERIAL` read p99 | 415; 80; 79 | 137; 113; 130 |
+| The run's wait for the host's CPUs, s | 104; 9; 4 | 7; 2; 106 |
+
+In the four undisturbed runs, the reservation raised the view lag by a third and the `SERIAL` latency by half, and brought no run within the limits. That fits its mechanism: followers and view writes got
+the second CPU only after their deadline of 60 ms. The removal was not measured by itself.
+
+Short slices for the JVM's own threads were also tried, so that the compiler would delay no worker and no pause. On three nodes the median pause was 10.5, 10.2 and 9.2 ms against 10.9, 9.1 and 7.7.
+The write p99 fell from 32.6, 17.8 and 28.8 ms to 29.1, 16.3 and 15.0, but [a cluster beside it](compiler-inlining.md#result) gained as much without them. They are not kept.
 
 ## Not kept
 

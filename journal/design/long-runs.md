@@ -4,7 +4,7 @@
 
 Every earlier figure came from a short run, and Cassandra had never run under a memory limit. The target is 15 times its peak for 30 minutes within
 the service limits, with data five times the memory. There are four cases, in memory and beyond it for both profiles, and our one large machine has
-the disk for one. The results, of commit f94ad141, are in [Performance](../../docs/performance.md).
+the disk for one. The results, of commit f94ad141, are in [the figures of 0.2.0](speed-before-0.4.0.md).
 
 ## Where to measure
 

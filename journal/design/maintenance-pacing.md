@@ -23,7 +23,7 @@ slow writes seen before the maintenance is tolerated too. The floor of 48 MiB/s 
 
 `MaintenancePacerTest` checks the rules in simulated time. The constants are reasoned, and the pacer's effect on p99 has not been
 measured by itself: the machine was overloaded while it was written, with write p99 at 29 ms without any maintenance.
-`scripts/benchmark-maintenance` measures the latency with it, and [performance.md](../../docs/performance.md) has the results.
+`scripts/benchmark-maintenance` measures the latency with it, and [the figures of 0.2.0](speed-before-0.4.0.md) has the results.
 
 ## Replaced by a budget for each node
 

@@ -1,6 +1,6 @@
 # The figures of commit 2a0f581
 
-Short runs between release 0.1.0 and the [long runs](long-runs.md), on the one machine of [Performance](../../docs/performance.md) with `--memory 4g`.
+Short runs between release 0.1.0 and the [long runs](long-runs.md), on the one machine of [the figures of 0.2.0](speed-before-0.4.0.md) with `--memory 4g`.
 Unless it says otherwise, a cell is the median and range of three alternating runs. Bold figures missed their target.
 
 ## Writes in memory

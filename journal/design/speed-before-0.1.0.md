@@ -1,6 +1,6 @@
 # The write figures before release 0.1.0
 
-The set-up is that of [Performance](../../docs/performance.md), with measurements of 15 to 60 s after 30 s of warm-up.
+The set-up is that of [the figures of 0.2.0](speed-before-0.4.0.md), with measurements of 15 to 60 s after 30 s of warm-up.
 
 ## Writes
 

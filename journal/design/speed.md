@@ -2,7 +2,7 @@
 
 All runs here are `nilo` `projected` with 200,000 or 300,000 rows, six nodes on 12 vCPUs of a shared AMD EPYC machine.
 They are single runs of 15 to 20 s that guided decisions. The measured figures are in
-[performance.md](../../docs/performance.md).
+[the figures of 0.2.0](speed-before-0.4.0.md).
 
 ## Where the CPU goes
 
