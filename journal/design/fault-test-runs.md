@@ -126,6 +126,8 @@ All ran on one machine. Except for the drills of b449abbc, other tests kept thei
 | 858c329a | Chaos, seeds 770202 and 330802, 20 rounds each | Passed |
 | deddec2f | `scripts/simulate --first-seed 7000000 --count 1500` | Passed. No range needed `--keep`. A paging client has changed every trace, so seeds 6001085 and 6002630 no longer replay their stalls |
 | deddec2f | History checker, seed 664848, 600 s | 18 kinds of fault, and no loss. 4 Java retries replaced a later write, and 119 writes failed during a resize |
+| 6ed298b2, 4803 | Four nodes on six free cores, 11 faults | Passed. 14 of 334 view reads were refused in the first 15 s, close to its limit of 5% |
+| 6ed298b2, 4807 | The same with two shards, and 12 other faults | Passed. 1 of 288 was refused |
 | 541b59d8 | `chaos --seed 880301 --shards 2 --rounds 10` | Passed |
 | 541b59d8 | `drill failover --rounds 6`, at 15,398 writes/s | Failed during the first two returns: 200,253 writes were `Overloaded`, and one took 4.5 s |
 | 541b59d8 and 0.2.0 | `drill failover --rounds 2 --rate 15400`, side by side | Both failed the first round: 513,000 failed requests against 178,000. In the second, 541b59d8 had a write of 1.6 s. Not repeated on an idle machine |
@@ -216,8 +218,9 @@ are chosen inside slow batches and large deletes, and must be prefixes. Schema c
 | 4fce9a46, 4802 | An upgrade, a kill of all nodes during its finalization, a refused rollback, an empty disk. The Kafka worker is killed twice and paused | 76,944, also in Kafka | 12 | 16 | No violation |
 | 7597a36f, 4804 | Five nodes with range stores, from witnesses to five replicas, back, and to three. Pairs are killed, paused, cut off, emptied and given old disks | 151,866 | 11 | 24 | No violation |
 | bec058c4, 4805 | Three sites of one node, 64 ranges. A site is cut off, emptied, killed and paused; a node is added, and one removed | 114,854 | 14 | 8 | No loss or wrong answer. Three recoveries missed the client's 90 s |
+| 6ed298b2, 4806 | The same cluster and site faults on six free cores, and a kill of all nodes | 56,897 | 13 | 6 | No violation. The emptied node was healthy 24 s after its start |
 
-In the last run, at a load average of 200, the emptied node had its base ranges after two minutes, but then completed only about six ranges a minute of its 12 or more views and indexes. Builds stayed at "192 of 192 units" meanwhile, so an `undrop` waited
+With seed 4805, at a load average of 200, the emptied node had its base ranges after two minutes, but then completed only about six ranges a minute of its 12 or more views and indexes. Builds stayed at "192 of 192 units" meanwhile, so an `undrop` waited
 for over 200 s. So did `remove-node`. Two more `undrop` commands reported an unknown outcome.
 
 Two mistakes were the tester's. A first run of seed 4802 stopped all nodes after the finalization, because the patched "next release" had no entry format for its feature version. And the last step of seed 4804 emptied two disks after
@@ -249,8 +252,9 @@ The disk use grew in the base store, probably by its change log, which is kept f
 
 ### The reproductions of earlier bugs
 
-Of 135 model-written scripts that are not in the repository, 127 passed on bec058c4. Two show the stock Java driver's [retry](java-driver-retries.md) replacing a later write. Four ended in a timeout of their own, and one needs release 0.1.0.
-In the last, a starved node that refuses a burst of requests had the banner "Outage: 1 node down" for one refresh. That happened in three of four runs, and in one of two on 0.3.0.
+Of 135 model-written scripts that are not in the repository, 127 passed on bec058c4. Two show the stock Java driver's [retry](java-driver-retries.md) replacing a later write. Three timed out, and passed when repeated. One needs release 0.1.0.
+One gave no verdict twice: its last read of a value that only a fast clock had expired was answered after the TTL, probably because such reads are [refused](uncertain-time.md).
+In the last, a starved node that refuses a burst of requests had the banner "Outage: 1 node down" for one refresh. That happened in three of four runs, and in one of two on 0.3.0. It passed on a quiet machine.
 
 ### A bug in the history checker
 
