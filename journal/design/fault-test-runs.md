@@ -269,3 +269,23 @@ It now counts scans too. It is also stricter: it had never required a scan or a 
 | --- | --- | --- |
 | 410a3f93, 1 to 3 | Six cold nodes on three cores, 15 s without a fault | Failed: 69% to 92% of the view reads were refused, and no transfer was applied |
 | 4fce9a46, 4803 | Four nodes on three cores, five faults | No loss or wrong answer in 14,692 acknowledged writes. Failed: 139 of 206 view reads were refused in the first 15 s, and 1,109 of 5,405 writes failed during a resize |
+
+## 4,000 seeds on release 0.4.0
+
+A first sweep of about 4,000 seeds ran in four parts on successive builds, from c67e3c80, and 13 failed. A seed replays only on its build.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 312, 1102 | Histories of batches that were not strictly serializable | [Transactions](transactions.md) |
+| 649, 890 | A restore applied a delete of several steps to later rows | [Point-in-time restore](point-in-time-restore.md) |
+| 1718; probably 2724 and 3953 | A write waited for its own leader search, and a removed leader named itself | [Planned events](planned-events.md) |
+| 2011 | `status` advised `confirm-disks` during an election that was merely slow | It does so only if a voter is unverified or suspended |
+| 671; probably 1320 | The check took an injected skip of a write without effect for a difference of change logs | After such an injection, it ignores that one flag of entries that change no row |
+| 1205 | The check rejected the documented refusal behind a large delete for one kind of write | It accepts that refusal, as for the others. An independent model tester reviewed both changes to checks |
+| 2752 | A restore refuses a stalled batch whose column was dropped later | Open; a known issue |
+| 3671 | Below | Open |
+
+On 6ed298b2, `scripts/simulate --count 4000` had no loss or wrong answer, and two failures. The simulated operator ended 209 stalls with a documented cause.
+
+- `drift` 3671, workload `archive`: a returned replica copied one incremental snapshot after another, each in 13 to 21 s, and never reached the log. That seed divides chunk sizes by 1,468. It is a known issue.
+- `mixed_layouts` 2266, workload `stream`: five replicas were requested 50 ms after one of five nodes was destroyed. No spare node could take its share, and the simulated operator added none.
