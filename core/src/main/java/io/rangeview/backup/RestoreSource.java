@@ -150,10 +150,14 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         return driver.readJsonFile(name, RoleHistory.Snapshot.class).thenApply(snapshot -> {
             List<Role> roles = options.table() == null ? snapshot.findRoles(options.restoreTimeMicros()) : List.of();
             if (roles == null) {
+                long gapEndMillis = snapshot.history()
+                        .findGapEndMillis(options.restoreTimeMicros())
+                        .orElseThrow();
                 throw BackupException.createInvalid("the archive does not hold the roles of "
                         + Instant.EPOCH.plus(options.restoreTimeMicros(), ChronoUnit.MICROS)
-                        + "; choose a time after "
-                        + Instant.ofEpochMilli(snapshot.history().startMillis())
+                        + (gapEndMillis == RoleHistory.UNKNOWN_MILLIS
+                                ? "; choose a later time"
+                                : "; choose a time after " + Instant.ofEpochMilli(gapEndMillis))
                         + ", or restore each table with --table");
             }
             return roles;

@@ -50,6 +50,7 @@ final class MetadataDraft {
 
     private final ClusterMetadata original;
     private final @Nullable RoleHistory originalRoleHistory;
+    private final boolean isTimeSynchronized;
     private final List<Long> unreachableNodeIds;
 
     MetadataDraft(MetadataState state, MetadataEntry entry) {
@@ -57,6 +58,7 @@ final class MetadataDraft {
         originalRoleHistory = state.roleHistory();
         formatVersion = entry.formatVersion();
         timeMillis = entry.timeMillis();
+        isTimeSynchronized = entry.isTimeSynchronized();
         unreachableNodeIds = entry.unreachableNodeIds();
         sessions = new TreeMap<>(state.sessions());
         members = original.members();
@@ -127,7 +129,7 @@ final class MetadataDraft {
                 nextMemberNumber,
                 lastBackgroundRepairMillis,
                 statementHistory,
-                computeRoleHistory(metadata));
+                isChanged ? computeRoleHistory(metadata) : originalRoleHistory);
     }
 
     private @Nullable RoleHistory computeRoleHistory(ClusterMetadata metadata) {
@@ -135,10 +137,11 @@ final class MetadataDraft {
         if (archive == null) {
             return null;
         }
+        long entryMillis = isTimeSynchronized ? timeMillis : RoleHistory.UNKNOWN_MILLIS;
         return originalRoleHistory == null
-                ? new RoleHistory(metadata.version(), timeMillis, List.of())
+                ? RoleHistory.createEmpty(metadata.version(), entryMillis)
                 : originalRoleHistory
-                        .withChanges(metadata.version(), timeMillis, original.roles(), metadata.roles())
+                        .withChanges(metadata.version(), entryMillis, original.roles(), metadata.roles())
                         .withoutChangesBefore(ArchiveProgress.fromJob(archive).trimMicros());
     }
 }

@@ -12,20 +12,31 @@ import java.util.List;
  * The payload of a command entry in the metadata log: a batch and the leader's observations, so that applying it reads
  * neither a clock nor the network.
  *
- * <p>Encoding: {@code [formatVersion:1][timeMillis:8][list of nodeId:8][batch]}.
+ * <p>Encoding: {@code [formatVersion:1][timeMillis:8][isTimeSynchronized:1][list of nodeId:8][batch]}.
  *
  * @param formatVersion selects the rules by which the commands are applied. Releases up to 0.2.0 wrote 1, and
  *     0.3.0 wrote 2
+ * @param isTimeSynchronized false if {@code timeMillis} may be wrong by any amount. Before feature version 6 it is not encoded, and reads as true
  */
-record MetadataEntry(int formatVersion, long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch)
+record MetadataEntry(
+        int formatVersion,
+        long timeMillis,
+        boolean isTimeSynchronized,
+        List<Long> unreachableNodeIds,
+        CommandBatch batch)
         implements Encodable {
     /** The format of {@link FeatureVersions#FIRST}. Each later feature version has the next number. */
     private static final int FIRST_VERSIONED_FORMAT = 3;
 
     private static final int FORMAT_VERSION = getFormatVersion(FeatureVersions.SUPPORTED.latest());
 
-    MetadataEntry(FeatureState features, long timeMillis, List<Long> unreachableNodeIds, CommandBatch batch) {
-        this(getFormatVersion(features.activeVersion()), timeMillis, unreachableNodeIds, batch);
+    MetadataEntry(
+            FeatureState features,
+            long timeMillis,
+            boolean isTimeSynchronized,
+            List<Long> unreachableNodeIds,
+            CommandBatch batch) {
+        this(getFormatVersion(features.activeVersion()), timeMillis, isTimeSynchronized, unreachableNodeIds, batch);
     }
 
     static int getFormatVersion(int featureVersion) {
@@ -44,13 +55,24 @@ record MetadataEntry(int formatVersion, long timeMillis, List<Long> unreachableN
                     "metadata entry format version must be from 1 to " + FORMAT_VERSION + ", got " + formatVersion);
         }
         return new MetadataEntry(
-                formatVersion, reader.readLong(), reader.readList(ByteReader::readLong), CommandBatch.readFrom(reader));
+                formatVersion,
+                reader.readLong(),
+                !hasSynchronizationFlag(formatVersion) || reader.readBoolean(),
+                reader.readList(ByteReader::readLong),
+                CommandBatch.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeByte(formatVersion).writeLong(timeMillis);
+        if (hasSynchronizationFlag(formatVersion)) {
+            writer.writeBoolean(isTimeSynchronized);
+        }
         writer.writeList(unreachableNodeIds, (nodeId, output) -> output.writeLong(nodeId));
         batch.writeTo(writer);
+    }
+
+    private static boolean hasSynchronizationFlag(int formatVersion) {
+        return formatVersion >= getFormatVersion(FeatureVersions.COUNTERS);
     }
 }

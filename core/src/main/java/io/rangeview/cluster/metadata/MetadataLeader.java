@@ -224,8 +224,14 @@ final class MetadataLeader {
                         || proposal.index() <= applied.position().index());
         for (CommandBatch batch : batches) {
             if (group.getUncommittedBytes() <= MAX_UNCOMMITTED_BYTES && !isProposed(batch)) {
+                // The flag is read first, because the clock can synchronize between the two reads.
+                boolean isTimeSynchronized = runtime.clusterClock().isSynchronized();
                 long index = group.propose(new MetadataEntry(
-                                applied.getMetadata().features(), getClusterTimeMillis(), unreachableIds, batch)
+                                applied.getMetadata().features(),
+                                getClusterTimeMillis(),
+                                isTimeSynchronized,
+                                unreachableIds,
+                                batch)
                         .toBytes());
                 unappliedProposalsByNodeId.put(
                         batch.nodeId(), new Proposal(batch.batchId(), batch.sequence(), group.getTerm(), index));

@@ -145,7 +145,11 @@ public final class MetadataRecovery {
         MetadataDraft draft = new MetadataDraft(
                 state,
                 new MetadataEntry(
-                        state.metadata().features(), timeMillis, List.of(), new CommandBatch(0, 0, 0, List.of())));
+                        state.metadata().features(),
+                        timeMillis,
+                        false,
+                        List.of(),
+                        new CommandBatch(0, 0, 0, List.of())));
         JobScheduler scheduler = new JobScheduler(draft);
         for (Job job : draft.jobs) {
             if (job.getKind() == JobKind.RESTORE && !job.state().isTerminal()) {

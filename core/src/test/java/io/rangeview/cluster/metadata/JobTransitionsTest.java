@@ -175,7 +175,7 @@ class JobTransitionsTest {
         var batch = new CommandBatch(
                 1, state.getSession(1).sequence() + 1, 1, List.of(new InternalCommand.ExcludeFromJobs(3)));
 
-        Job job = state.applyEntry(new MetadataEntry(1, 0, List.of(3L), batch))
+        Job job = state.applyEntry(new MetadataEntry(1, 0, true, List.of(3L), batch))
                 .metadata()
                 .findJob(jobId);
 

@@ -209,7 +209,7 @@ public final class MetadataFixture {
         CommandBatch batch =
                 new CommandBatch(senderId, state.getSession(senderId).sequence() + 1, 1, commands);
         byte[] payload = new MetadataEntry(
-                        getMetadata().features(), elapsedTime.toMillis(), List.copyOf(downNodeIds), batch)
+                        getMetadata().features(), elapsedTime.toMillis(), true, List.copyOf(downNodeIds), batch)
                 .toBytes();
         state = state.applyEntry(MetadataEntry.readFrom(new ByteReader(payload)));
         return state.getSession(senderId);

@@ -178,6 +178,7 @@ class MetadataStateTest {
         return new MetadataEntry(
                 FeatureState.UNVERSIONED,
                 0,
+                true,
                 List.of(),
                 new CommandBatch(2, sequence, sequence, List.of(new ReportSegmentDrift(2, 1, 10))));
     }

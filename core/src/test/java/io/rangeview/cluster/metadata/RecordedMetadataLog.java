@@ -48,6 +48,7 @@ public record RecordedMetadataLog(byte[] snapshot, List<byte[]> entries, List<In
             return new MetadataEntry(
                     FeatureState.createActive(FeatureVersions.SUPPORTED.latest()),
                     1000L * entriesByBatch.size(),
+                    true,
                     unavailableIds,
                     batch);
         }

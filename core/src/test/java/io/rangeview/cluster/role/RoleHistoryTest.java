@@ -15,7 +15,7 @@ class RoleHistoryTest {
     @Test
     void returnsRolesOfEachTimeAfterLastTrimmedChange() {
         List<List<Role>> rolesByMillis = new ArrayList<>(List.of(createRandomRoles()));
-        var history = new RoleHistory(1, 0, List.of());
+        var history = RoleHistory.createEmpty(1, 0);
         for (int timeMillis = 1; timeMillis <= 100; timeMillis++) {
             List<Role> roles = createRandomRoles();
             history = history.withChanges(timeMillis + 1, timeMillis, rolesByMillis.getLast(), roles);
@@ -33,6 +33,23 @@ class RoleHistoryTest {
                     .ignoringCollectionOrder()
                     .isEqualTo(rolesByMillis.get(timeMillis));
         }
+    }
+
+    @Test
+    void returnsNoRolesBetweenSynchronizedEntriesAroundUnsynchronizedChange() {
+        List<Role> roles = List.of(new Role("reader", null, List.of(), false));
+        RoleHistory openHistory = RoleHistory.createEmpty(1, 0)
+                .withChanges(2, 10, List.of(), List.of())
+                .withChanges(3, RoleHistory.UNKNOWN_MILLIS, List.of(), roles);
+        var snapshot = new RoleHistory.Snapshot(roles, openHistory.withChanges(4, 20, roles, roles));
+
+        assertThat(new RoleHistory.Snapshot(roles, openHistory).findRoles(30_000))
+                .isNull();
+        assertThat(snapshot.history().version()).isEqualTo(4);
+        assertThat(snapshot.findRoles(10_000)).isEmpty();
+        assertThat(snapshot.findRoles(10_001)).isNull();
+        assertThat(snapshot.findRoles(20_000)).isNull();
+        assertThat(snapshot.findRoles(20_001)).isEqualTo(roles);
     }
 
     private List<Role> createRandomRoles() {

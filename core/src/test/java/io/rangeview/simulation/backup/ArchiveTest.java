@@ -41,6 +41,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -50,11 +51,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest {
     private static final long IMAGE_LOG_MAX_BYTES = 2 << 20;
@@ -299,6 +302,28 @@ class ArchiveTest {
         assertThat(getMetadata(cluster).findRole("current").grants()).containsExactly(grant);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3600, 3600})
+    void restoresRolesAroundChangeByLeaderWithUnsynchronizedClock(long clockOffsetSeconds) {
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), false)));
+        startArchive(cluster);
+        cluster.getCluster().getBackupStorage().setFailing(true);
+        long beforeChangeMicros = markTime(cluster);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("later", null, List.of(), false)));
+        restartWithClocks(clockOffsetSeconds, false);
+        submitCommand(cluster, new MetadataCommand.DropRole("former"));
+        restartWithClocks(0, true);
+        cluster.getCluster().getBackupStorage().setFailing(false);
+        waitUntilArchived(cluster);
+
+        restoreAllWithoutViews(markTime(cluster));
+        assertThat(getMetadata(cluster).roles()).extracting(Role::name).containsExactly("later");
+
+        submitCommand(cluster, new MetadataCommand.DropRole("later"));
+        restoreAllWithoutViews(beforeChangeMicros);
+        assertThat(getMetadata(cluster).roles()).extracting(Role::name).containsExactly("former");
+    }
+
     @Test
     void restoresOnlySingleTablesOfTimeWhoseRoleChangesExceededLimit() {
         long jobId = startArchive(cluster);
@@ -352,6 +377,16 @@ class ArchiveTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(log.findEnd()).isNull();
+    }
+
+    private void restartWithClocks(long offsetSeconds, boolean canSynchronize) {
+        cluster.getMachines().forEach(Machine::crash);
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CLOCK && !canSynchronize);
+        for (Machine machine : cluster.getMachines()) {
+            machine.setWallClockOffsetMicros(TimeUnit.SECONDS.toMicros(offsetSeconds));
+            machine.start();
+        }
+        cluster.runFor(Duration.ofSeconds(10));
     }
 
     private void submitForEachName(Function<String, MetadataCommand> commandFactory) {
