@@ -1,10 +1,7 @@
 package io.rangeview.cluster;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The state of a node's data volume.
@@ -13,7 +10,8 @@ import java.util.TreeMap;
  * @param usedBytes the size of this node's data, not of everything on the volume
  * @param extraBytesByHotRange by how much the views of the node's largest ranges exceed those of an ordinary range
  */
-public record DiskUsage(long freeBytes, long usedBytes, Map<Integer, Long> extraBytesByHotRange) implements Encodable {
+public record DiskUsage(long freeBytes, long usedBytes, Map<Integer, Long> extraBytesByHotRange)
+        implements ProtobufMessage {
     /** A volume that never fills. */
     public static final DiskUsage UNLIMITED = new DiskUsage(1L << 60, 0);
 
@@ -23,20 +21,5 @@ public record DiskUsage(long freeBytes, long usedBytes, Map<Integer, Long> extra
 
     public DiskUsage withHotRanges(Map<Integer, Long> extraBytesByRange) {
         return new DiskUsage(freeBytes, usedBytes, extraBytesByRange);
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeLong(freeBytes).writeLong(usedBytes).writeVarLong(extraBytesByHotRange.size());
-        extraBytesByHotRange.forEach(
-                (range, byteCount) -> writer.writeVarLong(range).writeVarLong(byteCount));
-    }
-
-    public static DiskUsage readFrom(ByteReader reader) {
-        DiskUsage usage = new DiskUsage(reader.readLong(), reader.readLong(), new TreeMap<>());
-        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            usage.extraBytesByHotRange.put(reader.readVarInt(), reader.readVarLong());
-        }
-        return usage;
     }
 }

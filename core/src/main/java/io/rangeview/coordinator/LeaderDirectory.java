@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.RangeMember;
@@ -31,6 +32,9 @@ final class LeaderDirectory {
     interface Listener {
         void handleNewLeader(long leaderId, BitSet ranges);
     }
+
+    /** The sender now leads {@code ranges}. */
+    private record Announcement(List<Integer> ranges) implements ProtobufMessage {}
 
     LeaderDirectory(CoordinatorEnvironment environment, ReplicaHost replicas, Listener listener) {
         this.nodeId = environment.runtime().nodeId();
@@ -73,16 +77,14 @@ final class LeaderDirectory {
         List<Integer> ranges = unannouncedRanges;
         unannouncedRanges = new ArrayList<>();
         for (long peerId : transport.getReachablePeers()) {
-            transport.send(
-                    peerId,
-                    Channel.LEADERS,
-                    writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)));
+            transport.send(peerId, Channel.LEADERS, new Announcement(ranges));
         }
         recordLeader(nodeId, ranges);
     }
 
     private void handleAnnouncement(long senderId, ByteReader reader) {
-        List<Integer> ranges = reader.readList(ByteReader::readVarInt);
+        List<Integer> ranges =
+                ProtobufMessage.readMessage(reader, Announcement.class).ranges();
         if (ranges.stream().anyMatch(range -> range >= leaderHints.length)) {
             throw new DecodingException("announced ranges must be below " + leaderHints.length + ", got " + ranges);
         }

@@ -50,10 +50,8 @@ final class RequestChannel {
         this.transport = environment.transport();
         this.requestHandler = requestHandler;
         this.replyHandler = replyHandler;
-        this.endpoint = new RpcEndpoint(
-                runtime.nodeId(),
-                transport,
-                Channel.REQUEST,
+        this.endpoint = new RpcEndpoint(runtime.nodeId(), transport, Channel.REQUEST);
+        endpoint.setListeners(
                 this::handleRequest,
                 (callId, reader) -> replyHandler.handleReply(callId, reader.readVarInt(), Reply.readFrom(reader)));
         transport.addPeerListener((nodeId, _) -> clocksBySenderId.remove(nodeId));

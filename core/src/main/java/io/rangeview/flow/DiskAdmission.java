@@ -3,6 +3,7 @@ package io.rangeview.flow;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.raft.Membership;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.space.DiskLevel;
@@ -61,7 +62,9 @@ public final class DiskAdmission {
         this.metadataSupplier = metadataSupplier;
         this.lastIneligibleNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
-        transport.setHandler(Channel.DISK, (senderId, reader) -> recordNotice(senderId, DiskNotice.readFrom(reader)));
+        transport.setHandler(
+                Channel.DISK,
+                (senderId, reader) -> recordNotice(senderId, ProtobufMessage.readMessage(reader, DiskNotice.class)));
     }
 
     /** Publishes this node's level, and draws the conclusions from all notices. */

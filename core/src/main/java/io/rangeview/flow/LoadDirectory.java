@@ -4,6 +4,7 @@ import static io.rangeview.flow.ServiceLimits.MAX_QUEUE_DELAY_NANOS;
 import static io.rangeview.flow.ServiceLimits.MAX_VIEW_LAG_NANOS;
 
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -58,7 +59,9 @@ public final class LoadDirectory {
         this.runtime = runtime;
         this.transport = transport;
         this.nextReportNanos = runtime.getNowNanos();
-        transport.setHandler(Channel.LOAD, (senderId, reader) -> handleReport(senderId, LoadReport.readFrom(reader)));
+        transport.setHandler(
+                Channel.LOAD,
+                (senderId, reader) -> handleReport(senderId, ProtobufMessage.readMessage(reader, LoadReport.class)));
         transport.addPeerListener((peerId, isReachable) -> {
             if (isReachable) {
                 replayNanosByPeerId.put(peerId, runtime.getNowNanos());

@@ -1,9 +1,10 @@
 package io.rangeview.flow;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
+import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -30,11 +31,15 @@ public final class NodeHealth {
     /** A backlog is sampled once a round, so a peer that reports none may have almost a round of it. */
     private static final long MIN_SLOW_BACKLOG_NANOS = SlownessDetector.MIN_SLOW_RATIO * ROUND_NANOS;
 
+    /** A late reply measures a slow link, so this only bounds the unanswered pings. */
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /** Exceeds the payload of an ordinary Ethernet frame. */
     private static final int PING_PADDING_BYTES = 2048;
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcChannel<HealthMessage> channel;
     private final SiteDistances distances;
     private final QueueProbe probe;
     private final LongSupplier applyBacklogNanos;
@@ -67,7 +72,8 @@ public final class NodeHealth {
         this.applyBacklogNanos = applyBacklogNanos;
         this.answeredPingNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
-        transport.setHandler(Channel.HEALTH, this::handleMessage);
+        this.channel = new RpcChannel<>(runtime, transport, Channel.HEALTH);
+        channel.startServer(HealthMessage.class, this::handleMessage);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
     }
@@ -109,7 +115,7 @@ public final class NodeHealth {
         }
         if (detector.isSlow() && nowNanos - nextNoticeNanos >= 0) {
             nextNoticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
-            peerIds.forEach(peerId -> sendMessage(peerId, HealthMessage.Kind.SLOW_NOTICE, 0));
+            peerIds.forEach(peerId -> channel.sendNotification(peerId, new HealthMessage.SlowNotice()));
         }
     }
 
@@ -159,11 +165,12 @@ public final class NodeHealth {
      * carry one, and the node leads ranges that ever fewer peers reach.
      */
     private void sendPing(long peerId, long nowNanos) {
-        var ping = new HealthMessage(HealthMessage.Kind.PING, nowNanos, delayNanos);
-        transport.send(peerId, Channel.HEALTH, writer -> {
-            ping.writeTo(writer);
-            writer.writeRaw(new byte[PING_PADDING_BYTES]);
-        });
+        channel.pollNode(
+                peerId,
+                new HealthMessage.Ping(new byte[PING_PADDING_BYTES]),
+                HealthMessage.PingReply.class,
+                PING_TIMEOUT_NANOS,
+                reply -> handlePingReply(peerId, nowNanos, reply));
     }
 
     /** {@link Connectivity} counts a link that has returned only once it has passed a ping. */
@@ -178,38 +185,35 @@ public final class NodeHealth {
         }
     }
 
-    private void handleMessage(long senderId, ByteReader reader) {
-        HealthMessage message = HealthMessage.readFrom(reader);
-        isAwaitingMessage = false;
-        areAllPeersSilent = false;
-        switch (message.kind()) {
-            case PING -> sendMessage(senderId, HealthMessage.Kind.PING_REPLY, message.pingNanos());
-            case PING_REPLY -> handlePingReply(senderId, message);
-            case SLOW_NOTICE -> noticeNanosByNodeId.put(senderId, runtime.getNowNanos());
+    private void handleMessage(RpcEndpoint.Caller caller, HealthMessage message) {
+        recordContact();
+        switch (message) {
+            case HealthMessage.Ping _ -> channel.sendResponse(caller, new HealthMessage.PingReply(delayNanos));
+            case HealthMessage.SlowNotice _ ->
+                noticeNanosByNodeId.put(caller.route().nodeId(), runtime.getNowNanos());
         }
     }
 
-    private void handlePingReply(long senderId, HealthMessage reply) {
+    private void recordContact() {
+        isAwaitingMessage = false;
+        areAllPeersSilent = false;
+    }
+
+    private void handlePingReply(long senderId, long pingNanos, HealthMessage.PingReply reply) {
+        recordContact();
         previousPeerDelayNanos = latestPeerDelayNanos;
         latestPeerDelayNanos = reply.delayNanos();
-        long elapsedNanos = runtime.getNowNanos() - reply.pingNanos();
-        if (elapsedNanos < 0) {
-            return;
-        }
-        if (isReturnPingUnanswered(senderId) && reply.pingNanos() - returnPingNanosByPeerId.get(senderId) >= 0) {
+        long elapsedNanos = runtime.getNowNanos() - pingNanos;
+        if (isReturnPingUnanswered(senderId) && pingNanos - returnPingNanosByPeerId.get(senderId) >= 0) {
             returnPingNanosByPeerId.remove(senderId);
         }
         distances.recordRoundTrip(senderId, elapsedNanos, runtime.getNowNanos());
         long excessNanos = elapsedNanos - distances.getDistanceNanos(senderId);
-        if (reply.pingNanos() - answeredPingNanos > 0) {
-            answeredPingNanos = reply.pingNanos();
+        if (pingNanos - answeredPingNanos > 0) {
+            answeredPingNanos = pingNanos;
             roundTripNanos = excessNanos;
-        } else if (reply.pingNanos() == answeredPingNanos) {
+        } else if (pingNanos == answeredPingNanos) {
             roundTripNanos = Math.min(roundTripNanos, excessNanos);
         }
-    }
-
-    private void sendMessage(long nodeId, HealthMessage.Kind kind, long pingNanos) {
-        transport.send(nodeId, Channel.HEALTH, new HealthMessage(kind, pingNanos, delayNanos));
     }
 }

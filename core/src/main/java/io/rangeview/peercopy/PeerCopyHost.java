@@ -2,6 +2,7 @@ package io.rangeview.peercopy;
 
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.transfer.ChunkSource;
 import io.rangeview.transport.transfer.TransferEndpoint;
@@ -157,7 +158,7 @@ final class PeerCopyHost {
     }
 
     private @Nullable ChunkSource createSource(ByteReader content) {
-        PeerCopyRequest request = PeerCopyRequest.readFrom(content);
+        PeerCopyRequest request = ProtobufMessage.readMessage(content, PeerCopyRequest.class);
         if (request.id().range() >= environment.getMetadata().ranges().size() || !environment.isHeld(request.id())) {
             return null;
         }

@@ -10,6 +10,7 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.transport.Channel;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,14 +44,12 @@ class NodeHealthTest {
         process.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
         NodeHealth health = createHealth(process, 0);
         // An overloaded peer answers late, with the delay that it measured before the overload.
-        peer.getTransport(0).setHandler(Channel.HEALTH, (senderId, reader) -> {
-            var reply = new HealthMessage(
-                    HealthMessage.Kind.PING_REPLY,
-                    HealthMessage.readFrom(reader).pingNanos(),
-                    0);
-            peer.schedule(
-                    Duration.ofSeconds(1).toNanos(), () -> peer.getTransport(0).send(senderId, Channel.HEALTH, reply));
-        });
+        var channel = new RpcChannel<HealthMessage>(peer.getShard(0), peer.getTransport(0), Channel.HEALTH);
+        channel.startServer(
+                HealthMessage.class,
+                (caller, _) -> peer.schedule(
+                        Duration.ofSeconds(1).toNanos(),
+                        () -> channel.sendResponse(caller, new HealthMessage.PingReply(0))));
 
         simulator.runFor(Duration.ofSeconds(5));
 

@@ -2,9 +2,8 @@ package io.rangeview.backup.task;
 
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -35,32 +34,22 @@ public final class TaskChannel {
 
     /** It has no result or failure while the task runs. */
     private record Answer(@Nullable TaskResult result, BackupException.@Nullable Kind failureKind, String failure)
-            implements Encodable {
+            implements ProtobufMessage {
         static Answer createAnswer(@Nullable TaskResult result, @Nullable Throwable failure) {
             BackupException cause = failure == null ? null : BackupException.fromFailure(failure);
             return cause == null
                     ? new Answer(result, null, "")
                     : new Answer(null, cause.getKind(), String.valueOf(cause.getMessage()));
         }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeBytes(Json.encode(this));
-        }
     }
 
-    private record Request(String taskType, byte[] taskJson) implements Encodable {
+    private record Request(String taskType, byte[] taskJson) implements ProtobufMessage {
         Task decodeTask() {
             Class<?> type = Arrays.stream(Task.class.getPermittedSubclasses())
                     .filter(subclass -> subclass.getSimpleName().equals(taskType))
                     .findFirst()
                     .orElseThrow();
             return Json.decode(taskJson, type.asSubclass(Task.class));
-        }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeString(taskType).writeBytes(taskJson);
         }
     }
 
@@ -91,8 +80,8 @@ public final class TaskChannel {
         this.runtime = runtime;
         this.transport = transport;
         this.executor = executor;
-        this.endpoint =
-                new RpcEndpoint(runtime.nodeId(), transport, Channel.BACKUP, this::handleRequest, this::handleAnswer);
+        this.endpoint = new RpcEndpoint(runtime.nodeId(), transport, Channel.BACKUP);
+        endpoint.setListeners(this::handleRequest, this::handleAnswer);
     }
 
     public boolean isReachable(long nodeId) {
@@ -134,7 +123,7 @@ public final class TaskChannel {
     }
 
     private void handleAnswer(long callId, ByteReader reader) {
-        Answer answer = Json.decode(reader.readBytes(), Answer.class);
+        Answer answer = ProtobufMessage.readMessage(reader, Answer.class);
         Call call = callsById.get(callId);
         if (call == null) {
             return;
@@ -157,7 +146,7 @@ public final class TaskChannel {
                     Answer.createAnswer(null, BackupException.createUnavailable("the node does not answer its relay")));
             return;
         }
-        Request request = new Request(reader.readString(), reader.readBytes());
+        Request request = ProtobufMessage.readMessage(reader, Request.class);
         long callId = caller.callId();
         Execution running = executionsById.get(callId);
         if (running != null) {

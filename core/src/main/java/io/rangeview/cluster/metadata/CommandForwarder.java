@@ -4,8 +4,7 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +17,8 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Sends this node's commands to the leader, one {@link CommandBatch} at a time, and resends it until the local state
- * shows its outcome. Not thread-safe.
+ * shows its outcome. A batch is a notification and not a call, because a leader can fail between committing and responding, and its
+ * id is part of the log entry. Not thread-safe.
  */
 final class CommandForwarder {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -30,7 +30,7 @@ final class CommandForwarder {
     private record Request(MetadataCommand command, CompletableFuture<CommandResult> future, long deadlineNanos) {}
 
     private final ShardRuntime runtime;
-    private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final MetadataReplica replica;
     private final CoalescedTask advanceTask;
     private final Deque<Request> queue = new ArrayDeque<>();
@@ -40,9 +40,9 @@ final class CommandForwarder {
     private long sentLeaderId;
     private long resendAtNanos;
 
-    CommandForwarder(ShardRuntime runtime, Transport transport, MetadataReplica replica) {
+    CommandForwarder(ShardRuntime runtime, RpcChannel<MetadataMessage> channel, MetadataReplica replica) {
         this.runtime = runtime;
-        this.transport = transport;
+        this.channel = channel;
         this.replica = replica;
         this.advanceTask = new CoalescedTask(runtime.loop(), this::advanceBatch);
     }
@@ -112,9 +112,8 @@ final class CommandForwarder {
         if (sentLeaderId != ShardRuntime.NO_NODE) {
             List<MetadataCommand> commands =
                     inFlight.stream().map(Request::command).toList();
-            transport.send(
+            channel.sendNotification(
                     sentLeaderId,
-                    Channel.METADATA,
                     new MetadataMessage.Submit(new CommandBatch(runtime.nodeId(), sequence, batchId, commands)));
         }
     }

@@ -4,8 +4,8 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.InternalCommand.JoinNode;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -38,6 +38,7 @@ final class NodeReporter {
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final MetadataOptions options;
     private final MetadataReplica replica;
     private final CommandForwarder forwarder;
@@ -51,11 +52,13 @@ final class NodeReporter {
     NodeReporter(
             ShardRuntime runtime,
             Transport transport,
+            RpcChannel<MetadataMessage> channel,
             MetadataOptions options,
             MetadataReplica replica,
             CommandForwarder forwarder) {
         this.runtime = runtime;
         this.transport = transport;
+        this.channel = channel;
         this.options = options;
         this.replica = replica;
         this.forwarder = forwarder;
@@ -122,7 +125,7 @@ final class NodeReporter {
                 diskUsage,
                 replica.listUnavailableIds(applied.getMetadata()));
         if (hasLeader) {
-            transport.send(leaderId, Channel.METADATA, report);
+            channel.sendNotification(leaderId, report);
         }
         reportCount++;
         if (!hasLeader || reportCount % PEER_REPORT_PERIOD == 0) {
@@ -143,7 +146,7 @@ final class NodeReporter {
     private void sendToRandomPeers(MetadataMessage report, int peerCount) {
         List<Long> peerIds = new ArrayList<>(transport.getReachablePeers());
         Collections.shuffle(peerIds, runtime.random());
-        peerIds.stream().limit(peerCount).forEach(peerId -> transport.send(peerId, Channel.METADATA, report));
+        peerIds.stream().limit(peerCount).forEach(peerId -> channel.sendNotification(peerId, report));
     }
 
     private void sendSnapshotIfRequired(MetadataMessage.NodeReport report) {
@@ -154,7 +157,7 @@ final class NodeReporter {
         boolean isUseful =
                 durable.getMetadata().findMember(nodeId) != null && (isRequested || report.epoch() < durable.epoch());
         if (isUseful || durable.getMetadata().findRemovedNode(nodeId) != null) {
-            transport.send(nodeId, Channel.METADATA, new MetadataMessage.Snapshot(replica.getDurableBytes()));
+            channel.sendNotification(nodeId, new MetadataMessage.Snapshot(replica.getDurableBytes()));
         }
     }
 }

@@ -17,6 +17,8 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.DurableFile;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
+import io.rangeview.transport.rpc.RpcEndpoint;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -67,6 +69,7 @@ public final class ReplicatedMetadataService implements MetadataService {
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final MetadataOptions options;
     private final MetadataReplica replica;
     private final CommandForwarder forwarder;
@@ -75,7 +78,6 @@ public final class ReplicatedMetadataService implements MetadataService {
     private final MetadataLeader leader;
     private final RoleLease roleLease;
     private final StalenessBarrier stalenessBarrier;
-    private final List<RevocationBarrier> revocationBarriers = new ArrayList<>();
     private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
     private final List<Runnable> confirmationListeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
@@ -99,21 +101,22 @@ public final class ReplicatedMetadataService implements MetadataService {
         this.transport = transport;
         this.options = options;
         replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas, options.versionSupport());
-        forwarder = new CommandForwarder(runtime, transport, replica);
+        channel = new RpcChannel<>(runtime, transport, Channel.METADATA);
+        forwarder = new CommandForwarder(runtime, channel, replica);
         reader = new LinearizableReader(runtime, replica);
-        reporter = new NodeReporter(runtime, transport, options, replica, forwarder);
+        reporter = new NodeReporter(runtime, transport, channel, options, replica, forwarder);
         leader = new MetadataLeader(runtime, transport, options, replica, forwarder);
         MetadataSnapshot durable = replica.getDurable();
         metadata = durable == null ? ClusterMetadata.createEmpty(options.identity()) : durable.getMetadata();
-        roleLease = new RoleLease(runtime, transport, metadata);
-        stalenessBarrier = new StalenessBarrier(runtime, transport, forwarder);
+        roleLease = new RoleLease(runtime, transport, channel, metadata);
+        stalenessBarrier = new StalenessBarrier(runtime, channel, forwarder);
     }
 
     /** Opens, founds or joins the group, and from then on maintains the peer addresses of shard 0. */
     public void start() {
         maintainPeerAddresses(runtime.loop(), transport);
         runtime.loop().execute(() -> {
-            transport.setHandler(Channel.METADATA, this::handleMessage);
+            channel.startServer(MetadataMessage.class, this::handleMessage);
             transport.addPeerListener((peerId, _) -> roleLease.recordContact(peerId));
             replica.addChangeListener(this::handleReplicaChange);
             replica.start(options);
@@ -148,8 +151,8 @@ public final class ReplicatedMetadataService implements MetadataService {
     public void confirmDisks() {
         runtime.loop().execute(() -> {
             MetadataMessage message = new MetadataMessage.DiskConfirmation();
-            transport.getReachablePeers().forEach(peerId -> transport.send(peerId, Channel.METADATA, message));
-            transport.send(runtime.nodeId(), Channel.METADATA, message);
+            transport.getReachablePeers().forEach(peerId -> channel.sendNotification(peerId, message));
+            channel.sendNotification(runtime.nodeId(), message);
         });
     }
 
@@ -232,11 +235,7 @@ public final class ReplicatedMetadataService implements MetadataService {
     @Override
     public CompletableFuture<Void> awaitRolesOnAllNodes() {
         CompletableFuture<Void> future = new CompletableFuture<>();
-        runtime.loop().execute(() -> {
-            RevocationBarrier barrier = new RevocationBarrier(runtime, transport, metadata, future);
-            revocationBarriers.add(barrier);
-            barrier.startPolling();
-        });
+        runtime.loop().execute(() -> new RevocationBarrier(runtime, channel, metadata, future).startPolling());
         return future;
     }
 
@@ -250,8 +249,9 @@ public final class ReplicatedMetadataService implements MetadataService {
         return future;
     }
 
-    private void handleMessage(long senderId, ByteReader input) {
-        switch (MetadataMessage.readFrom(input)) {
+    private void handleMessage(RpcEndpoint.Caller caller, MetadataMessage message) {
+        long senderId = caller.route().nodeId();
+        switch (message) {
             case MetadataMessage.Submit submit -> leader.proposeBatch(submit.batch());
             case MetadataMessage.Snapshot snapshot ->
                 replica.installSnapshot(MetadataSnapshot.readFrom(new ByteReader(snapshot.content())));
@@ -259,23 +259,15 @@ public final class ReplicatedMetadataService implements MetadataService {
                 leader.recordDiskUsage(senderId, report.diskUsage());
                 reporter.handleReport(report);
             }
-            case MetadataMessage.LeaseRequest request -> roleLease.handleRequest(senderId, request);
-            case MetadataMessage.LeaseGrant grant -> roleLease.handleGrant(grant);
-            case MetadataMessage.VersionQuery(long barrierId, long absentNodeId) ->
-                transport.send(
-                        senderId,
-                        Channel.METADATA,
+            case MetadataMessage.LeaseRequest request -> roleLease.handleRequest(caller, request);
+            case MetadataMessage.VersionQuery(long absentNodeId) ->
+                channel.sendResponse(
+                        caller,
                         new MetadataMessage.VersionReport(
-                                barrierId,
-                                absentNodeId,
                                 metadata.version(),
                                 roleLease.getVersion(),
                                 roleLease.getRemainingGrantNanos(absentNodeId),
                                 roleLease.computeRemovedNodeGrantNanos()));
-            case MetadataMessage.VersionReport report -> {
-                revocationBarriers.forEach(barrier -> barrier.handleReport(senderId, report));
-                stalenessBarrier.handleReport(senderId, report);
-            }
             case MetadataMessage.DiskConfirmation _ -> {
                 LOGGER.info(
                         "An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
@@ -287,7 +279,6 @@ public final class ReplicatedMetadataService implements MetadataService {
     private void handleTick() {
         updateRoleLease();
         roleLease.handleTick();
-        revocationBarriers.removeIf(RevocationBarrier::isDone);
         stalenessBarrier.handleTick(metadata, leaderId == runtime.nodeId());
         submitUpgradeCommandIfDue();
         forwarder.handleTick();

@@ -5,8 +5,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.metadata.MetadataMessage.VersionQuery;
 import io.rangeview.cluster.metadata.MetadataMessage.VersionReport;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,10 +25,9 @@ final class RevocationBarrier {
     private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ShardRuntime runtime;
-    private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final ClusterMetadata metadata;
     private final CompletableFuture<Void> future;
-    private final long id;
     private final long startNanos;
 
     /** The members whose report is missing, apart from the absent one. */
@@ -44,12 +42,14 @@ final class RevocationBarrier {
     private long removedLeaseEndOffsetNanos;
 
     RevocationBarrier(
-            ShardRuntime runtime, Transport transport, ClusterMetadata metadata, CompletableFuture<Void> future) {
+            ShardRuntime runtime,
+            RpcChannel<MetadataMessage> channel,
+            ClusterMetadata metadata,
+            CompletableFuture<Void> future) {
         this.runtime = runtime;
-        this.transport = transport;
+        this.channel = channel;
         this.metadata = metadata;
         this.future = future;
-        id = runtime.random().nextLong();
         startNanos = runtime.getNowNanos();
     }
 
@@ -58,14 +58,17 @@ final class RevocationBarrier {
         pollMembers(MIN_POLL_INTERVAL_NANOS);
     }
 
-    boolean isDone() {
-        return future.isDone();
+    private void queryVersion(long nodeId) {
+        VersionQuery query = new VersionQuery(absentNodeId);
+        channel.pollNode(
+                nodeId,
+                query,
+                VersionReport.class,
+                CommandForwarder.TIMEOUT.toNanos(),
+                report -> handleReport(nodeId, query, report));
     }
 
-    void handleReport(long senderId, VersionReport report) {
-        if (report.barrierId() != id) {
-            return;
-        }
+    private void handleReport(long senderId, VersionQuery query, VersionReport report) {
         if (senderId == absentNodeId) {
             if (report.rolesVersion() >= metadata.version()) {
                 recordRemovedNodeLease(report);
@@ -77,7 +80,7 @@ final class RevocationBarrier {
             }
             return;
         }
-        if (report.absentNodeId() != absentNodeId
+        if (query.absentNodeId() != absentNodeId
                 || report.durableVersion() < metadata.version()
                 || !pendingNodeIds.remove(senderId)) {
             return;
@@ -117,10 +120,9 @@ final class RevocationBarrier {
         } else if (elapsedNanos >= CommandForwarder.TIMEOUT.toNanos()) {
             future.completeExceptionally(new TimeoutException(describeTimeout()));
         } else if (!future.isDone()) {
-            VersionQuery query = new VersionQuery(id, absentNodeId);
-            pendingNodeIds.forEach(nodeId -> transport.send(nodeId, Channel.METADATA, query));
+            pendingNodeIds.forEach(this::queryVersion);
             if (absentNodeId != ShardRuntime.NO_NODE) {
-                transport.send(absentNodeId, Channel.METADATA, query);
+                queryVersion(absentNodeId);
             }
             runtime.loop()
                     .schedule(intervalNanos, () -> pollMembers(Math.min(2 * intervalNanos, MAX_POLL_INTERVAL_NANOS)));

@@ -6,6 +6,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseGrant;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseRequest;
+import io.rangeview.cluster.metadata.MetadataMessage.RoleUpdate;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.Json;
@@ -13,8 +14,9 @@ import io.rangeview.raft.Membership;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
-import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
+import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,9 @@ final class RoleLease {
     private static final long MIN_DURATION_MILLIS = 8000;
     private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A late grant counts from its request, so this only bounds the unanswered requests. */
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /** Counted in ticks, so that a node that resumes after a pause first tries to renew its lease. */
     private static final int MAX_WAIT_TICK_COUNT = 20;
 
@@ -60,6 +65,7 @@ final class RoleLease {
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final long startNanos;
     private final Map<Long, IssuedGrant> grantsByNodeId = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
@@ -82,9 +88,11 @@ final class RoleLease {
     /** The grants that were requested before this time may precede a pause that no peer has ruled out. */
     private final AtomicLong unconfirmedNanos;
 
-    RoleLease(ShardRuntime runtime, Transport transport, ClusterMetadata metadata) {
+    RoleLease(
+            ShardRuntime runtime, Transport transport, RpcChannel<MetadataMessage> channel, ClusterMetadata metadata) {
         this.runtime = runtime;
         this.transport = transport;
+        this.channel = channel;
         this.metadata = metadata;
         startNanos = runtime.getNowNanos();
         heldGrant = new HeldGrant(startNanos, startNanos, runtime.clusterClock().getWallOffsetMicros());
@@ -167,19 +175,18 @@ final class RoleLease {
                 .toList();
         if (!peerIds.isEmpty()) {
             long peerId = peerIds.get(Math.floorMod(runtime.nodeId() + requestCount++, peerIds.size()));
-            transport.send(
-                    peerId,
-                    Channel.METADATA,
-                    new LeaseRequest(
-                            runtime.incarnation(), nowNanos + durationNanos, durationNanos, state.rolesHash()));
+            LeaseRequest request = new LeaseRequest(runtime.incarnation(), nowNanos, durationNanos, state.rolesHash());
+            channel.pollNode(
+                    peerId, request, LeaseGrant.class, REQUEST_TIMEOUT_NANOS, grant -> handleGrant(nowNanos, grant));
         }
     }
 
-    void handleRequest(long senderId, LeaseRequest request) {
+    void handleRequest(RpcEndpoint.Caller caller, LeaseRequest request) {
         if (metadata.findMember(runtime.nodeId()) == null) {
             return;
         }
-        long requestNanos = request.endNanos() - request.durationNanos();
+        long senderId = caller.route().nodeId();
+        long requestNanos = request.requestNanos();
         IssuedGrant previous = grantsByNodeId.get(senderId);
         boolean isNewest = previous == null
                 || previous.incarnation() != request.incarnation()
@@ -196,31 +203,22 @@ final class RoleLease {
         }
         long grantedNanos = !isRemoved && canReachMajority() ? Math.min(request.durationNanos(), durationNanos) : 0;
         State current = state;
-        List<Role> roles = request.rolesHash() == current.rolesHash() ? null : current.roles();
-        transport.send(
-                senderId,
-                Channel.METADATA,
-                new LeaseGrant(
-                        request.incarnation(),
-                        requestNanos + grantedNanos,
-                        grantedNanos,
-                        current.version(),
-                        current.rolesHash(),
-                        roles));
+        RoleUpdate update = request.rolesHash() == current.rolesHash() ? null : new RoleUpdate(current.roles());
+        channel.sendResponse(caller, new LeaseGrant(grantedNanos, current.version(), current.rolesHash(), update));
     }
 
-    void handleGrant(LeaseGrant grant) {
-        if (grant.roles() != null) {
-            adoptRoles(grant.version(), grant.roles());
+    private void handleGrant(long requestNanos, LeaseGrant grant) {
+        if (grant.update() != null) {
+            adoptRoles(grant.version(), grant.update().roles());
         }
         State current = state;
         boolean hasGrantedRoles = current.version() >= grant.version() || current.rolesHash() == grant.rolesHash();
-        boolean isSuperseded = grant.endNanos() - grant.durationNanos() - minRequestNanos < 0;
-        if (hasGrantedRoles && grant.incarnation() == runtime.incarnation() && !isSuperseded) {
+        boolean isSuperseded = requestNanos - minRequestNanos < 0;
+        if (hasGrantedRoles && !isSuperseded) {
             adoptRoles(grant.version(), current.roles());
             HeldGrant newGrant = new HeldGrant(
-                    grant.endNanos() - grant.durationNanos(),
-                    grant.endNanos(),
+                    requestNanos,
+                    requestNanos + grant.durationNanos(),
                     runtime.clusterClock().getWallOffsetMicros());
             if (computeRemainingNanos(newGrant) > computeRemainingNanos(heldGrant)) {
                 heldGrant = newGrant;

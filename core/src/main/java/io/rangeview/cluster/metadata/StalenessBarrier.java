@@ -8,8 +8,7 @@ import io.rangeview.cluster.metadata.MetadataMessage.VersionReport;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.StalenessDecrease;
-import io.rangeview.transport.Channel;
-import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,25 +31,21 @@ final class StalenessBarrier {
     private record Waiter(String viewName, long deadlineNanos, CompletableFuture<Void> future) {}
 
     private final ShardRuntime runtime;
-    private final Transport transport;
+    private final RpcChannel<MetadataMessage> channel;
     private final CommandForwarder forwarder;
     private final Map<StalenessDecrease, Observation> observations = new HashMap<>();
     private final Map<Long, Long> durableVersionsByNodeId = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean isSubmitting;
 
-    StalenessBarrier(ShardRuntime runtime, Transport transport, CommandForwarder forwarder) {
+    StalenessBarrier(ShardRuntime runtime, RpcChannel<MetadataMessage> channel, CommandForwarder forwarder) {
         this.runtime = runtime;
-        this.transport = transport;
+        this.channel = channel;
         this.forwarder = forwarder;
     }
 
     void addWaiter(String viewName, CompletableFuture<Void> future) {
         waiters.add(new Waiter(viewName, runtime.getNowNanos() + CommandForwarder.TIMEOUT.toNanos(), future));
-    }
-
-    void handleReport(long senderId, VersionReport report) {
-        durableVersionsByNodeId.put(senderId, report.durableVersion());
     }
 
     void handleTick(ClusterMetadata metadata, boolean isLeader) {
@@ -67,8 +62,7 @@ final class StalenessBarrier {
             }
         });
         if (isLeader) {
-            VersionQuery query = new VersionQuery(0, ShardRuntime.NO_NODE);
-            pendingNodeIds.forEach(nodeId -> transport.send(nodeId, Channel.METADATA, query));
+            pendingNodeIds.forEach(this::queryVersion);
         }
         if (isLeader && !isSubmitting && !finishedViewNames.isEmpty()) {
             isSubmitting = true;
@@ -79,6 +73,15 @@ final class StalenessBarrier {
         }
         waiters.forEach(waiter -> completeIfDue(waiter, schema));
         waiters.removeIf(waiter -> waiter.future().isDone());
+    }
+
+    private void queryVersion(long nodeId) {
+        channel.pollNode(
+                nodeId,
+                new VersionQuery(ShardRuntime.NO_NODE),
+                VersionReport.class,
+                CommandForwarder.TIMEOUT.toNanos(),
+                report -> durableVersionsByNodeId.put(nodeId, report.durableVersion()));
     }
 
     /** Returns the nodes that may still apply the former bound. Without the decrease, a node gets no later proof. */

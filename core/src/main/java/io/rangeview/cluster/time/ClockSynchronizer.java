@@ -7,10 +7,9 @@ import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -42,6 +41,7 @@ public final class ClockSynchronizer {
     private final ShardRuntime runtime;
     private final ClusterClock clock;
     private final Transport transport;
+    private final RpcChannel<ClockQuery> channel;
     private final PauseDetector pauseDetector;
     private final DriftMeter driftMeter = new DriftMeter();
     private Set<Long> voterIds = Set.of();
@@ -55,18 +55,17 @@ public final class ClockSynchronizer {
     private boolean isWallClockWrong;
 
     private final class Round {
-        final long id = runtime.random().nextLong();
         final long wallOffsetMicros = clock.getWallOffsetMicros();
         final ClockVote vote = new ClockVote(voterCount);
         final ArrayDeque<Long> unaskedPeerIds = new ArrayDeque<>(transport.getReachablePeers());
-        final Map<Long, Long> sendMicrosByPeerId = new HashMap<>();
+        final Set<Long> askedPeerIds = new HashSet<>();
         final Set<Long> answeredPeerIds = new HashSet<>();
         long lastSendMicros = clock.getMonotonicMicros();
         boolean isUrgent = !clock.isSynchronized();
         boolean requiresAllReplies;
 
         boolean isComplete() {
-            return unaskedPeerIds.isEmpty() && answeredPeerIds.size() == sendMicrosByPeerId.size();
+            return unaskedPeerIds.isEmpty() && answeredPeerIds.size() == askedPeerIds.size();
         }
     }
 
@@ -74,13 +73,13 @@ public final class ClockSynchronizer {
         this.runtime = runtime;
         this.clock = runtime.clusterClock();
         this.transport = transport;
-        this.pauseDetector = new PauseDetector(runtime, transport);
+        this.channel = new RpcChannel<>(runtime, transport, Channel.CLOCK);
+        this.pauseDetector = new PauseDetector(runtime, transport, channel, this::handlePause);
         this.round = new Round();
     }
 
     public void start(MetadataService metadataService) {
-        transport.setHandler(
-                Channel.CLOCK, (senderId, reader) -> handleMessage(senderId, ClockMessage.readFrom(reader)));
+        channel.startServer(ClockQuery.class, (caller, _) -> channel.sendResponse(caller, readClocks()));
         transport.addPeerListener(this::handleReachabilityChange);
         clock.setPeerTimeSource(pauseDetector::confirmTimeMicros);
         updateVoters(metadataService.getMetadata());
@@ -144,45 +143,44 @@ public final class ClockSynchronizer {
         }
     }
 
-    /** A repeated query keeps the first send time, because the reply can be to either. */
     private void sendQuery(long peerId) {
-        round.lastSendMicros = clock.getMonotonicMicros();
-        round.sendMicrosByPeerId.putIfAbsent(peerId, round.lastSendMicros);
-        transport.send(peerId, Channel.CLOCK, new ClockMessage.Query(round.id));
+        Round queryRound = round;
+        long sendMicros = clock.getMonotonicMicros();
+        round.lastSendMicros = sendMicros;
+        round.askedPeerIds.add(peerId);
+        channel.pollNode(
+                peerId,
+                new ClockQuery(),
+                ClockQuery.Reply.class,
+                ClockQuery.TIMEOUT_NANOS,
+                reply -> handleReply(queryRound, peerId, sendMicros, reply));
     }
 
-    private void handleMessage(long senderId, ClockMessage message) {
-        switch (message) {
-            case ClockMessage.Query(long roundId) -> {
-                NodeTime offsets = clock.isSynchronized() ? findOwnOffsets() : null;
-                long wallClockMicros = runtime.clock().getWallClockMicros();
-                NodeTime time = offsets == null ? null : offsets.shiftBy(clock.getMonotonicMicros());
-                transport.send(senderId, Channel.CLOCK, new ClockMessage.Reply(roundId, wallClockMicros, time));
-            }
-            case ClockMessage.Reply reply -> handleReply(senderId, reply);
+    private ClockQuery.Reply readClocks() {
+        NodeTime offsets = clock.isSynchronized() ? findOwnOffsets() : null;
+        long wallClockMicros = runtime.clock().getWallClockMicros();
+        return new ClockQuery.Reply(
+                wallClockMicros, offsets == null ? null : offsets.shiftBy(clock.getMonotonicMicros()));
+    }
+
+    private void handleReply(Round queryRound, long senderId, long sendMicros, ClockQuery.Reply reply) {
+        if (!queryRound.equals(round) || !round.answeredPeerIds.add(senderId)) {
+            return;
         }
-    }
-
-    private void handleReply(long senderId, ClockMessage.Reply reply) {
-        boolean wasSynchronized = clock.isSynchronized();
-        pauseDetector.handleReply(senderId, reply);
-        boolean isNewSample = addSample(senderId, reply);
-        if (wasSynchronized && !clock.isSynchronized()) {
-            // The earlier samples may precede the pause. The sender's clock may also be the wrong one, so it must not
-            // decide alone.
-            startRound();
-            round.requiresAllReplies = true;
-        } else if (isNewSample && (round.isComplete() || !(clock.isSynchronized() || round.requiresAllReplies))) {
+        addSample(senderId, sendMicros, reply);
+        // A sample that shows a pause has started a new round.
+        if (queryRound.equals(round) && (round.isComplete() || !(clock.isSynchronized() || round.requiresAllReplies))) {
             applyVote();
         }
     }
 
-    /** Returns whether {@code reply} is its sender's first in the current round. */
-    private boolean addSample(long senderId, ClockMessage.Reply reply) {
-        Long sendMicros = round.sendMicrosByPeerId.get(senderId);
-        if (reply.roundId() != round.id || sendMicros == null || !round.answeredPeerIds.add(senderId)) {
-            return false;
-        }
+    /** The earlier samples may precede the pause. The clock that showed it may also be the wrong one, so it must not decide alone. */
+    private void handlePause() {
+        startRound();
+        round.requiresAllReplies = true;
+    }
+
+    private void addSample(long senderId, long sendMicros, ClockQuery.Reply reply) {
         long nowMicros = clock.getMonotonicMicros();
         if (voterIds.contains(senderId)) {
             round.vote.addWallClock(ClockSample.ofReading(reply.wallClockMicros(), sendMicros, nowMicros));
@@ -191,12 +189,11 @@ public final class ClockSynchronizer {
         if (time != null) {
             ClockSample clusterTime = ClockSample.ofReading(time.earliestMicros(), sendMicros, nowMicros);
             long offsetMicros = clock.getOffsetMicros();
-            pauseDetector.recordPeerTime(senderId, time, sendMicros);
             round.vote.addPeerTime(time, sendMicros, nowMicros);
             round.isUrgent |=
                     Math.abs(clusterTime.clampOffset(offsetMicros) - offsetMicros) > ClusterClock.TOLERANCE_MICROS;
+            pauseDetector.recordPeerTime(senderId, time, sendMicros);
         }
-        return true;
     }
 
     private @Nullable NodeTime findOwnOffsets() {

@@ -1,8 +1,6 @@
 package io.rangeview.cluster.time;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.runtime.ClusterClock;
 
 /**
@@ -16,7 +14,7 @@ import io.rangeview.runtime.ClusterClock;
  * @param isSlow whether the {@link DriftMeter} has found that this node's monotonic clock runs slow
  */
 record NodeTime(long earliestMicros, long latestMicros, long estimateMicros, long unconfirmedMicros, boolean isSlow)
-        implements Encodable {
+        implements ProtobufMessage {
     /** Linux lets a time daemon change a clock's rate by about a tenth. */
     private static final int MAX_RATE_ERROR_DIVISOR = 8;
 
@@ -46,16 +44,5 @@ record NodeTime(long earliestMicros, long latestMicros, long estimateMicros, lon
                 bounds.clampOffset(estimateMicros),
                 unconfirmedMicros,
                 isSlow);
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeLong(earliestMicros).writeLong(latestMicros).writeLong(estimateMicros);
-        writer.writeVarLong(unconfirmedMicros).writeBoolean(isSlow);
-    }
-
-    static NodeTime readFrom(ByteReader reader) {
-        return new NodeTime(
-                reader.readLong(), reader.readLong(), reader.readLong(), reader.readVarLong(), reader.readBoolean());
     }
 }

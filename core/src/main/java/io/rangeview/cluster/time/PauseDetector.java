@@ -3,8 +3,8 @@ package io.rangeview.cluster.time;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
-import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
+import io.rangeview.transport.rpc.RpcChannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +28,10 @@ final class PauseDetector {
     private final ShardRuntime runtime;
     private final ClusterClock clock;
     private final Transport transport;
+    private final RpcChannel<ClockQuery> channel;
+
+    /** Runs when a pause has left the clock unsynchronized. */
+    private final Runnable pauseListener;
 
     /** The offsets of the peers that are ahead, so that one pause counts once. */
     private final Map<Long, Long> leadingOffsetsByPeerId = new HashMap<>();
@@ -37,17 +41,17 @@ final class PauseDetector {
     private final Map<Long, Long> replyMicrosByPeerId = new HashMap<>();
     private int requiredReplyCount = 1;
     private int queryTickCount;
-    private long queryId;
-    private long querySendMicros;
+    private int finishedQueryCount;
     private int sendCount;
     private long silentTickCount = MAX_SILENT_TICK_COUNT;
     private volatile boolean isOnlyMember;
 
-    PauseDetector(ShardRuntime runtime, Transport transport) {
+    PauseDetector(ShardRuntime runtime, Transport transport, RpcChannel<ClockQuery> channel, Runnable pauseListener) {
         this.runtime = runtime;
         this.clock = runtime.clusterClock();
         this.transport = transport;
-        this.queryId = runtime.incarnation();
+        this.channel = channel;
+        this.pauseListener = pauseListener;
     }
 
     void updateMembers(ClusterMetadata metadata) {
@@ -77,15 +81,6 @@ final class PauseDetector {
         }
     }
 
-    void handleReply(long senderId, ClockMessage.Reply reply) {
-        NodeTime time = reply.time();
-        if (reply.roundId() == queryId && time != null && !queryFutures.isEmpty()) {
-            recordPeerTime(senderId, time, querySendMicros);
-            replyMicrosByPeerId.put(senderId, time.earliestMicros());
-            finishQueryIfConfirmed();
-        }
-    }
-
     /** After a pause, callers also wait for the corrected time, since they evaluate functions such as {@code now()} by it. */
     void finishQueryIfConfirmed() {
         if (!queryFutures.isEmpty() && replyMicrosByPeerId.size() >= requiredReplyCount && clock.isSynchronized()) {
@@ -106,10 +101,14 @@ final class PauseDetector {
         }
         long pauseMicros = clusterTime.minOffsetMicros()
                 - leadingOffsetsByPeerId.values().stream().reduce(ownOffsetMicros, Math::max);
-        if (pauseMicros >= MIN_PAUSE_MICROS) {
-            clock.recordPause(TimeUnit.MICROSECONDS.toNanos(pauseMicros));
-        }
         leadingOffsetsByPeerId.put(peerId, clusterTime.minOffsetMicros());
+        if (pauseMicros >= MIN_PAUSE_MICROS) {
+            boolean wasSynchronized = clock.isSynchronized();
+            clock.recordPause(TimeUnit.MICROSECONDS.toNanos(pauseMicros));
+            if (wasSynchronized) {
+                pauseListener.run();
+            }
+        }
     }
 
     void removePeer(long peerId) {
@@ -126,8 +125,6 @@ final class PauseDetector {
             queuedFutures.clear();
             replyMicrosByPeerId.clear();
             queryTickCount = 0;
-            queryId++;
-            querySendMicros = clock.getMonotonicMicros();
             continueQuery();
         }
     }
@@ -141,15 +138,26 @@ final class PauseDetector {
         // The spare queries avoid a wait for a slow peer.
         int queryCount = requiredReplyCount + 1 + requiredReplyCount / 4;
         for (int index = 0; index < Math.min(queryCount, peerIds.size()); index++) {
-            transport.send(
-                    peerIds.get(Math.floorMod(sendCount++, peerIds.size())),
-                    Channel.CLOCK,
-                    new ClockMessage.Query(queryId));
+            queryPeer(peerIds.get(Math.floorMod(sendCount++, peerIds.size())));
         }
+    }
+
+    private void queryPeer(long peerId) {
+        int queryNumber = finishedQueryCount;
+        long sendMicros = clock.getMonotonicMicros();
+        channel.pollNode(peerId, new ClockQuery(), ClockQuery.Reply.class, ClockQuery.TIMEOUT_NANOS, reply -> {
+            NodeTime time = reply.time();
+            if (time != null && queryNumber == finishedQueryCount) {
+                recordPeerTime(peerId, time, sendMicros);
+                replyMicrosByPeerId.put(peerId, time.earliestMicros());
+                finishQueryIfConfirmed();
+            }
+        });
     }
 
     private void finishQuery(OptionalLong timeMicros) {
         List<CompletableFuture<OptionalLong>> futures = queryFutures;
+        finishedQueryCount++;
         queryFutures = List.of();
         futures.forEach(future -> future.complete(timeMicros));
         startQuery();

@@ -1,7 +1,7 @@
 package io.rangeview.coordinator.trace;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Json;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's latest traces in memory. Drivers ask any node for a trace, so the low 32 bits of its id name the node
@@ -22,19 +23,23 @@ import java.util.concurrent.TimeUnit;
 public final class TraceStore {
     private static final int MAX_BYTES = 4 << 20;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final byte[] NO_TRACE = {};
 
     private final ShardRuntime runtime;
     private final Transport transport;
-    private final RpcChannel<byte[]> channel;
+    private final RpcChannel<Request> channel;
     private final SequencedMap<UUID, byte[]> jsonById = new LinkedHashMap<>();
     private int byteCount;
+
+    private record Request(long mostSignificantBits, long leastSignificantBits) implements ProtobufMessage {}
+
+    private record Response(byte @Nullable [] json) implements ProtobufMessage {}
 
     /** Call it on the loop of {@code runtime}. */
     public TraceStore(ShardRuntime runtime, Transport transport) {
         this.runtime = runtime;
         this.transport = transport;
-        this.channel = new RpcChannel<>(runtime, transport, Channel.TRACE, this::handleRequest, ByteReader::readBytes);
+        this.channel = new RpcChannel<>(runtime, transport, Channel.TRACE);
+        channel.startServer(Request.class, this::handleRequest);
     }
 
     /** Returns {@code uniqueId} with the bits that name this node. */
@@ -56,7 +61,7 @@ public final class TraceStore {
 
     /** The result is empty if the trace is evicted, or its node does not answer. */
     public CompletableFuture<Optional<Trace>> fetchTrace(UUID id) {
-        CompletableFuture<Optional<byte[]>> response = new CompletableFuture<>();
+        CompletableFuture<Optional<Response>> response = new CompletableFuture<>();
         runtime.loop().execute(() -> {
             long ownerId = transport.getReachablePeers().stream()
                     .filter(nodeId -> nodeId.intValue() == (int) id.getLeastSignificantBits())
@@ -64,16 +69,17 @@ public final class TraceStore {
                     .orElse(runtime.nodeId());
             channel.startCall(
                     RpcRoute.createDirect(ownerId),
-                    writer -> writer.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits()),
+                    new Request(id.getMostSignificantBits(), id.getLeastSignificantBits()),
+                    Response.class,
                     TIMEOUT_NANOS,
                     response::complete);
         });
-        return response.thenApply(json ->
-                json.filter(bytes -> bytes.length > 0).map(bytes -> Json.decodeKnownFields(bytes, Trace.class)));
+        return response.thenApply(
+                outcome -> outcome.map(Response::json).map(json -> Json.decodeKnownFields(json, Trace.class)));
     }
 
-    private synchronized void handleRequest(RpcEndpoint endpoint, RpcEndpoint.Caller caller, ByteReader body) {
-        byte[] json = jsonById.getOrDefault(new UUID(body.readLong(), body.readLong()), NO_TRACE);
-        endpoint.sendResponse(caller, writer -> writer.writeBytes(json));
+    private synchronized void handleRequest(RpcEndpoint.Caller caller, Request request) {
+        UUID id = new UUID(request.mostSignificantBits(), request.leastSignificantBits());
+        channel.sendResponse(caller, new Response(jsonById.get(id)));
     }
 }

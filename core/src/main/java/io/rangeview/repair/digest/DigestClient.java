@@ -25,7 +25,7 @@ public final class DigestClient {
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadata;
-    private final RpcChannel<DigestResponse> channel;
+    private final RpcChannel<DigestRequest> channel;
 
     private static final class Call {
         final DigestRequest request;
@@ -43,8 +43,11 @@ public final class DigestClient {
 
     public DigestClient(
             ShardRuntime runtime, Transport transport, Supplier<ClusterMetadata> metadata, DigestServer localServer) {
-        this.channel = new RpcChannel<>(
-                runtime, transport, Channel.DIGEST, localServer::handleRequest, DigestResponse::readFrom);
+        this.channel = new RpcChannel<>(runtime, transport, Channel.DIGEST);
+        channel.startServer(
+                DigestRequest.class,
+                (caller, request) ->
+                        localServer.handleRequest(request, response -> channel.sendBulkResponse(caller, response)));
         this.runtime = runtime;
         this.transport = transport;
         this.metadata = metadata;
@@ -112,6 +115,7 @@ public final class DigestClient {
         channel.startCall(
                 RpcRoute.createDirect(sourceId),
                 sent.call().request.withQueries(sent.queries()),
+                DigestResponse.class,
                 TIMEOUT_NANOS,
                 response -> handleResponse(sent, response.orElse(DigestResponse.EMPTY)));
     }

@@ -1,8 +1,6 @@
 package io.rangeview.repair.digest;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import java.util.List;
 
 /**
@@ -12,27 +10,11 @@ import java.util.List;
  * @param isDryRun whether a scrub that the request causes leaves a drifted replica as it is
  */
 public record DigestRequest(int viewId, List<Integer> viewRanges, List<DigestQuery> queries, boolean isDryRun)
-        implements Encodable {
+        implements ProtobufMessage {
     /** The most digests in one message: 512 KiB. */
     static final int MAX_DIGEST_COUNT = 1 << 16;
 
     DigestRequest withQueries(List<DigestQuery> newQueries) {
         return new DigestRequest(viewId, viewRanges, newQueries, isDryRun);
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(viewId)
-                .writeList(viewRanges, (viewRange, output) -> output.writeVarLong(viewRange))
-                .writeList(queries, DigestQuery::writeTo)
-                .writeBoolean(isDryRun);
-    }
-
-    static DigestRequest readFrom(ByteReader reader) {
-        return new DigestRequest(
-                reader.readVarInt(),
-                reader.readList(ByteReader::readVarInt),
-                reader.readList(DigestQuery::readFrom),
-                reader.readBoolean());
     }
 }

@@ -1,10 +1,8 @@
 package io.rangeview.repair.digest;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,14 +114,13 @@ public final class DigestServer {
     }
 
     /** Ignores a malformed request. */
-    void handleRequest(RpcEndpoint endpoint, RpcEndpoint.Caller caller, ByteReader body) {
-        DigestRequest request = DigestRequest.readFrom(body);
+    void handleRequest(DigestRequest request, Consumer<DigestResponse> responseSender) {
         boolean isValid = !request.viewRanges().isEmpty()
                 && (long) request.viewRanges().size() * request.queries().size() <= DigestRequest.MAX_DIGEST_COUNT
                 && request.viewRanges().stream().allMatch(viewRange -> viewRange < layout.rangeCount())
                 && request.queries().stream().allMatch(query -> query.sinceIndex() >= 0 && query.index() >= 0);
         if (isValid) {
-            new Exchange(response -> endpoint.sendBulkResponse(caller, response), request).startQueries();
+            new Exchange(responseSender, request).startQueries();
         }
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.raft.Membership;
@@ -72,7 +73,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
 
     @Override
     public @Nullable ChunkSource createSource(long receiverId, ByteReader content) {
-        SnapshotRequest request = SnapshotRequest.readFrom(content);
+        SnapshotRequest request = ProtobufMessage.readMessage(content, SnapshotRequest.class);
         requestNanosByRequester.put(
                 new Requester(receiverId, request.range()),
                 environment.runtime().getNowNanos());

@@ -1,13 +1,9 @@
 package io.rangeview.table.snapshot;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.storage.FileList;
 import io.rangeview.table.state.RangeState;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +25,7 @@ public record SnapshotRequest(
         Map<Integer, Long> keptDigests,
         boolean acceptsDamage,
         @Nullable FileList heldFiles)
-        implements Encodable {
+        implements ProtobufMessage {
     public SnapshotRequest(int range, int epoch, long minIndex, boolean isCheckedFirst, @Nullable SnapshotBase base) {
         this(range, epoch, minIndex, isCheckedFirst, base, Map.of(), false, null);
     }
@@ -41,38 +37,5 @@ public record SnapshotRequest(
     /** Returns whether the kept tables have the rows that {@code state} describes. */
     public boolean matchesKeptTables(RangeState state) {
         return keptDigests.entrySet().stream().allMatch(kept -> state.getTableDigest(kept.getKey()) == kept.getValue());
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(range).writeVarLong(epoch).writeVarLong(minIndex).writeBoolean(isCheckedFirst);
-        SnapshotBase.writeNullable(base, writer);
-        writer.writeList(
-                List.copyOf(new TreeMap<>(keptDigests).entrySet()),
-                (kept, output) -> output.writeVarLong(kept.getKey()).writeLong(kept.getValue()));
-        writer.writeBoolean(acceptsDamage).writeBoolean(heldFiles != null);
-        if (heldFiles != null) {
-            heldFiles.writeTo(writer);
-        }
-    }
-
-    public static SnapshotRequest readFrom(ByteReader reader) {
-        return new SnapshotRequest(
-                reader.readVarInt(),
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                SnapshotBase.readNullable(reader),
-                readDigests(reader),
-                reader.readBoolean(),
-                reader.readBoolean() ? FileList.readFrom(reader) : null);
-    }
-
-    private static Map<Integer, Long> readDigests(ByteReader reader) {
-        Map<Integer, Long> digests = new TreeMap<>();
-        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            digests.put(reader.readVarInt(), reader.readLong());
-        }
-        return digests;
     }
 }

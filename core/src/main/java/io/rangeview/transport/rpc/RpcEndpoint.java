@@ -42,15 +42,13 @@ public final class RpcEndpoint {
         void handleResponse(long callId, ByteReader body);
     }
 
-    public RpcEndpoint(
-            long localNodeId,
-            Transport transport,
-            Channel channel,
-            RequestListener requests,
-            ResponseListener responses) {
+    public RpcEndpoint(long localNodeId, Transport transport, Channel channel) {
         this.localNodeId = localNodeId;
         this.transport = transport;
         this.channel = channel;
+    }
+
+    public void setListeners(RequestListener requests, ResponseListener responses) {
         transport.setHandler(channel, (peerId, reader) -> handleMessage(peerId, reader, requests, responses));
     }
 

@@ -1,12 +1,13 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.BitSet;
 
 /** One token range of one view. */
-public record ViewRangeId(int viewId, int range) implements Comparable<ViewRangeId> {
+public record ViewRangeId(int viewId, int range) implements ProtobufMessage, Comparable<ViewRangeId> {
     public KeyRange getKeys(RangeLayout layout) {
         return RowKeys.getKeyRange(viewId, layout, range);
     }

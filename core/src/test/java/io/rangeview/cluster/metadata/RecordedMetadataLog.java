@@ -6,7 +6,6 @@ import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.Checksums;
-import io.rangeview.codec.Encodable;
 import io.rangeview.codec.FeatureVersions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,12 +26,12 @@ public record RecordedMetadataLog(byte[] snapshot, List<byte[]> entries, List<In
         private List<Long> unavailableIds = List.of();
         private byte[] snapshot;
 
-        public void observeMessage(Encodable message) {
+        public void observeMessage(Object message) {
             if (message instanceof MetadataMessage.Submit(CommandBatch batch)) {
                 entriesByBatch.putIfAbsent(List.of(batch.nodeId(), batch.sequence()), createEntry(batch));
             } else if (message instanceof MetadataMessage.NodeReport report) {
                 unavailableIds = report.unavailableIds();
-            } else if (message instanceof MetadataMessage.Snapshot(byte[] content) && snapshot == null) {
+            } else if (message instanceof MetadataMessage.Snapshot(byte[] content, long _) && snapshot == null) {
                 snapshot = content;
             }
         }

@@ -3,6 +3,7 @@ package io.rangeview.simulation.cluster;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -25,13 +26,14 @@ import org.junit.platform.commons.support.ReflectionSupport;
 record ValueSample(String decoderName, byte[] bytes, Map<String, String> fields) {
     private static final int MAX_DESCRIBED_ELEMENTS = 2;
 
-    /** Returns null unless {@code value} is a record with {@code writeTo}, and a {@code readFrom} of it or its interfaces reverses that. */
+    /** Returns null unless {@code value} is a {@link ProtobufMessage}, or a record whose {@code writeTo} a {@code readFrom} of it or its interfaces reverses. */
     static ValueSample createSample(Object value) {
         Class<?> type = value.getClass();
         Class<?> decoder = !type.isRecord()
                 ? null
                 : Stream.concat(Stream.of(type), Stream.of(type.getInterfaces()))
-                        .filter(candidate -> findReadMethod(candidate).isPresent())
+                        .filter(candidate -> value instanceof ProtobufMessage
+                                || findReadMethod(candidate).isPresent())
                         .findFirst()
                         .orElse(null);
         if (decoder == null || findWriteMethod(type).isEmpty()) {
@@ -49,8 +51,9 @@ record ValueSample(String decoderName, byte[] bytes, Map<String, String> fields)
     /** Returns the sample of the value that this build decodes from {@link #bytes}. */
     ValueSample decodeAndEncode() {
         Class<?> decoder = ReflectionSupport.tryToLoadClass(decoderName).getOrThrow(IllegalStateException::new);
-        Object value =
-                ReflectionSupport.invokeMethod(findReadMethod(decoder).orElseThrow(), null, new ByteReader(bytes));
+        Object value = ProtobufMessage.class.isAssignableFrom(decoder)
+                ? ProtobufMessage.readMessage(new ByteReader(bytes), decoder.asSubclass(ProtobufMessage.class))
+                : ReflectionSupport.invokeMethod(findReadMethod(decoder).orElseThrow(), null, new ByteReader(bytes));
         Map<String, String> decodedFields = new TreeMap<>();
         collectFields("", value, decodedFields);
         return new ValueSample(decoderName, encodeValue(value), decodedFields);

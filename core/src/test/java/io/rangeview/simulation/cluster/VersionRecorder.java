@@ -110,7 +110,10 @@ public final class VersionRecorder {
         metadataRecorders.add(metadataRecorder);
         examinedCounts.clear();
         cluster.getNetwork().setObserver((channel, message) -> {
-            metadataRecorder.observeMessage(message);
+            if (channel == Channel.METADATA) {
+                // The RPC frame is a lambda that has captured the body.
+                ValueSample.readFields(message).values().forEach(metadataRecorder::observeMessage);
+            }
             byte[] bytes = message.toBytes();
             if (bytes.length <= MAX_SAMPLE_BYTES
                     && examinedCounts.merge(List.of(channel, bytes.length), 1, Integer::sum)

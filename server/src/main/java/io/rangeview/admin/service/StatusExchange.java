@@ -1,9 +1,7 @@
 package io.rangeview.admin.service;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.Encodable;
 import io.rangeview.codec.Json;
+import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.SurvivorCheck;
@@ -16,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks all reachable nodes for their {@link NodeStatus} over {@link Channel#STATUS}, and answers their requests. It runs
@@ -44,34 +40,16 @@ public final class StatusExchange {
             Map<Integer, SurvivorCheck.Result> checkResults,
             Consumer<Round> callback) {}
 
-    /** Answers a request, which is the list of the ranges to check. */
-    private record Response(
-            List<Long> reachableIds, List<Map.Entry<Integer, SurvivorCheck.Result>> checkResults, byte[] json)
-            implements Encodable {
-        static Response readFrom(ByteReader reader) {
-            return new Response(
-                    reader.readList(ByteReader::readLong),
-                    reader.readList(
-                            input -> Map.entry(input.readVarInt(), input.readEnum(SurvivorCheck.Result.values()))),
-                    reader.readBytes());
-        }
+    private record Request(List<Integer> checkedRanges) implements ProtobufMessage {}
 
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeList(reachableIds, (nodeId, output) -> output.writeLong(nodeId))
-                    .writeList(
-                            checkResults,
-                            (result, output) ->
-                                    output.writeVarLong(result.getKey()).writeEnum(result.getValue()))
-                    .writeBytes(json);
-        }
-    }
+    private record Response(List<Long> reachableIds, Map<Integer, SurvivorCheck.Result> checkResults, byte[] json)
+            implements ProtobufMessage {}
 
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller;
-    private @Nullable RpcChannel<Response> channel;
+    private final RpcChannel<Request> channel;
 
     public StatusExchange(
             ShardRuntime runtime,
@@ -82,13 +60,12 @@ public final class StatusExchange {
         this.transport = transport;
         this.localStatusSupplier = localStatusSupplier;
         this.survivorCheckPoller = survivorCheckPoller;
+        this.channel = new RpcChannel<>(runtime, transport, Channel.STATUS);
     }
 
     /** Starts to answer requests. Thread-safe. */
     public void start() {
-        runtime.loop()
-                .execute(() -> channel =
-                        new RpcChannel<>(runtime, transport, Channel.STATUS, this::handleRequest, Response::readFrom));
+        runtime.loop().execute(() -> channel.startServer(Request.class, this::handleRequest));
     }
 
     /** Returns the status of each node that answers in time, this one included, by node id. Thread-safe. */
@@ -130,35 +107,32 @@ public final class StatusExchange {
                 .filter(survivor -> survivor.getValue() == route.nodeId())
                 .map(Map.Entry::getKey)
                 .toList();
-        Objects.requireNonNull(channel)
-                .startCall(
-                        route,
-                        writer -> writer.writeList(ranges, (range, output) -> output.writeVarLong(range)),
-                        Math.max(0, round.deadlineNanos() - runtime.getNowNanos()),
-                        response -> handleResponse(route, round, response));
+        channel.startCall(
+                route,
+                new Request(ranges),
+                Response.class,
+                Math.max(0, round.deadlineNanos() - runtime.getNowNanos()),
+                response -> handleResponse(route, round, response));
     }
 
-    private void handleRequest(RpcEndpoint endpoint, RpcEndpoint.Caller caller, ByteReader reader) {
+    private void handleRequest(RpcEndpoint.Caller caller, Request request) {
         survivorCheckPoller
-                .apply(reader.readList(ByteReader::readVarInt))
+                .apply(request.checkedRanges())
                 .thenAcceptBoth(
                         localStatusSupplier.get(),
                         (checkResults, status) -> runtime.foregroundWorkers()
                                 .submit(
                                         () -> Json.encode(status),
-                                        json -> endpoint.sendResponse(
+                                        json -> channel.sendResponse(
                                                 caller,
-                                                new Response(
-                                                        transport.getReachablePeers(),
-                                                        List.copyOf(checkResults.entrySet()),
-                                                        json))));
+                                                new Response(transport.getReachablePeers(), checkResults, json))));
     }
 
     private void handleResponse(RpcRoute route, Round round, Optional<Response> outcome) {
         round.awaitedNodeIds().remove(route.nodeId());
         outcome.ifPresent(response -> {
             round.responses().put(route.nodeId(), response.json());
-            response.checkResults().forEach(result -> round.checkResults().put(result.getKey(), result.getValue()));
+            round.checkResults().putAll(response.checkResults());
             for (long nodeId : response.reachableIds()) {
                 if (route.isDirect()
                         && !round.responses().containsKey(nodeId)
