@@ -1,8 +1,6 @@
 package io.rangeview.table.state;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
@@ -47,9 +45,6 @@ public final class RangeState {
 
     /** The change log after the checkpoint cannot be trimmed. */
     private static final long CHECKPOINT_INTERVAL_BYTES = 4 << 20;
-
-    /** In a checkpoint without a version, precedes the fields that release 0.3.0 added. */
-    private static final long RECENT_WRITES_MARKER = 0x5245_4345_4E54_0004L;
 
     private static final int SCRATCH_BYTES = 2048;
 
@@ -113,78 +108,55 @@ public final class RangeState {
         if (checkpoint == null) {
             return null;
         }
-        ByteReader reader = new ByteReader(checkpoint);
-        CheckpointVersion.readVersion(reader);
-        RangeState state = readPositionAndDigests(keyspace, reader);
-        return new StoredDigest(state.checkpointIndex, state.getTableDigest(tableId));
+        Checkpoint decoded = Checkpoint.decodeCheckpoint(checkpoint);
+        TableDigests digests = new TableDigests();
+        digests.readDigests(new ByteReader(decoded.tableDigests()));
+        return new StoredDigest(decoded.index(), digests.getDigest(tableId));
     }
 
     /** Decodes {@link #encodeCheckpoint} and {@link #encodeSchema}, as a state that is not stored yet. */
-    public static RangeState decode(RangeKeyspace keyspace, byte[] checkpoint, byte[] encodedSchema) {
-        ByteReader reader = new ByteReader(checkpoint);
-        int version = CheckpointVersion.readVersion(reader);
-        try {
-            return readState(keyspace, reader, encodedSchema, version);
-        } catch (DecodingException exception) {
-            if (version != CheckpointVersion.UNVERSIONED) {
-                throw exception;
-            }
-            // Format 1 is tried last, because only the reader of format 2 checks the bytes in which they differ.
-            return readState(keyspace, new ByteReader(checkpoint), encodedSchema, CheckpointVersion.FORMAT_1);
-        }
-    }
-
-    private static RangeState readPositionAndDigests(RangeKeyspace keyspace, ByteReader reader) {
-        RangeState state = new RangeState(keyspace, reader.readVarInt(), Memberships.readPosition(reader));
-        state.checkpointIndex = state.position.index();
-        state.chain = reader.readLong();
-        state.leaderTimeMicros = reader.readLong();
-        state.changeLogBytes = reader.readVarLong();
-        state.checkpointChangeLogBytes = state.changeLogBytes;
-        state.tableDigests.readDigests(reader);
-        return state;
-    }
-
-    private static RangeState readState(RangeKeyspace keyspace, ByteReader reader, byte[] encodedSchema, int version) {
-        RangeState state = readPositionAndDigests(keyspace, reader);
-        state.largeColumns.readColumns(reader);
-        state.sessions = SessionTable.readFrom(reader, version);
-        state.pendingWork = PendingWork.readFrom(reader);
-        if (version == CheckpointVersion.CURRENT
-                || (reader.getRemaining() > Long.BYTES && reader.readLong() == RECENT_WRITES_MARKER)) {
-            state.recentWrites.readWrites(reader);
-            state.batchDecisions.readDecisions(reader);
-            state.rowBounds.readHugeRowTables(reader);
-        }
-        if (version == CheckpointVersion.CURRENT) {
-            state.rowBounds.readFormat5Fields(reader);
-            state.attemptMarks.readMarks(reader);
-            state.intents.replayChanges(reader.readBytes());
-        } else {
-            state.rowBounds.markIncomplete();
-        }
-        if (reader.hasRemaining()) {
-            throw new DecodingException(
-                    reader.getRemaining() + " bytes follow the checkpoint of range " + keyspace.range());
-        }
+    public static RangeState decode(RangeKeyspace keyspace, byte[] encodedCheckpoint, byte[] encodedSchema) {
+        Checkpoint checkpoint = Checkpoint.decodeCheckpoint(encodedCheckpoint);
+        Membership membership = Memberships.decodeMembership(checkpoint.membership());
+        RangeState state = new RangeState(
+                keyspace, checkpoint.epoch(), new AppliedPosition(checkpoint.index(), checkpoint.term(), membership));
+        state.checkpointIndex = checkpoint.index();
+        state.chain = checkpoint.chain();
+        state.leaderTimeMicros = checkpoint.leaderTimeMicros();
+        state.changeLogBytes = checkpoint.changeLogBytes();
+        state.checkpointChangeLogBytes = checkpoint.changeLogBytes();
+        state.tableDigests.readDigests(new ByteReader(checkpoint.tableDigests()));
+        state.largeColumns.readColumns(new ByteReader(checkpoint.largeColumns()));
+        state.sessions = SessionTable.readFrom(new ByteReader(checkpoint.sessions()), Checkpoint.VERSION);
+        state.pendingWork = PendingWork.readFrom(new ByteReader(checkpoint.pendingWork()));
+        state.recentWrites.readWrites(new ByteReader(checkpoint.recentWrites()));
+        state.batchDecisions.readDecisions(new ByteReader(checkpoint.batchDecisions()));
+        state.rowBounds.readBounds(new ByteReader(checkpoint.rowBounds()));
+        state.attemptMarks.readMarks(new ByteReader(checkpoint.attemptMarks()));
+        state.intents.replayChanges(checkpoint.intents());
         state.schema = RangeSchema.decodeSchema(encodedSchema);
         return state;
     }
 
     public byte[] encodeCheckpoint() {
-        ByteWriter writer = CheckpointVersion.startCheckpoint().writeVarLong(epoch);
-        Memberships.writePosition(position, writer);
-        writer.writeLong(chain).writeLong(leaderTimeMicros).writeVarLong(changeLogBytes);
-        tableDigests.writeTo(writer);
-        largeColumns.writeTo(writer);
-        sessions.writeTo(writer);
-        pendingWork.writeTo(writer);
-        recentWrites.writeTo(writer);
-        batchDecisions.writeTo(writer);
-        rowBounds.writeTo(writer);
-        attemptMarks.writeTo(writer);
-        writer.writeBytes(intents.encodeState());
-        return writer.toByteArray();
+        var checkpoint = new Checkpoint(
+                epoch,
+                position.index(),
+                position.term(),
+                position.membership().toBytes(),
+                chain,
+                leaderTimeMicros,
+                changeLogBytes,
+                tableDigests.toBytes(),
+                largeColumns.toBytes(),
+                sessions.toBytes(),
+                pendingWork.toBytes(),
+                recentWrites.toBytes(),
+                batchDecisions.toBytes(),
+                rowBounds.toBytes(),
+                attemptMarks.toBytes(),
+                intents.encodeState());
+        return checkpoint.encodeCheckpoint();
     }
 
     public byte[] encodeSchema() {

@@ -85,8 +85,8 @@ public final class RowBounds implements Encodable {
         maxTimestampsByWriter.writeTo(writer.writeBoolean(isComplete));
     }
 
-    /** Follows {@link #readHugeRowTables}. */
-    synchronized void readFormat5Fields(ByteReader reader) {
+    synchronized void readBounds(ByteReader reader) {
+        readHugeRowTables(reader);
         isComplete = reader.readBoolean();
         maxTimestampsByWriter.readMaxima(reader);
     }

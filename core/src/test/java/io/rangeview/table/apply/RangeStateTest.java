@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.replication.Memberships;
 import io.rangeview.request.ReadResult;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -34,7 +35,7 @@ class RangeStateTest {
             String checkpointHex = HEX.formatHex(state.encodeCheckpoint());
             assertThat(checkpointHex).contains("03" + RESULT_HEX);
             byte[] storedCheckpoint =
-                    HEX.parseHex(removeFieldsOfLaterReleases(state).replace("03" + RESULT_HEX, outcomeHex));
+                    HEX.parseHex(encodeUnversionedCheckpoint(state).replace("03" + RESULT_HEX, outcomeHex));
 
             RangeState decoded = RangeState.decode(state.getKeyspace(), storedCheckpoint, state.encodeSchema());
 
@@ -50,17 +51,21 @@ class RangeStateTest {
 
         assertThatThrownBy(() -> RangeState.decode(state.getKeyspace(), checkpoint, state.encodeSchema()))
                 .isInstanceOf(DecodingException.class)
-                .hasMessageContaining("has version 6, expected 5");
+                .hasMessageContaining("has version 7, expected 6");
     }
 
-    /** Returns the checkpoint of a state without pending work as release 0.2.0 wrote it: up to the pending work. */
-    private static String removeFieldsOfLaterReleases(RangeState state) {
-        ByteWriter lastFields = new ByteWriter();
-        state.getSessions().writeTo(lastFields);
-        state.getPendingWork().writeTo(lastFields);
-        String lastFieldsHex = HEX.formatHex(lastFields.toByteArray());
-        String checkpointHex = HEX.formatHex(state.encodeCheckpoint());
-        return checkpointHex.substring(2 * VERSION_BYTES, checkpointHex.indexOf(lastFieldsHex)) + lastFieldsHex;
+    /** Returns the checkpoint of a state without rows as release 0.2.0 wrote it. */
+    private static String encodeUnversionedCheckpoint(RangeState state) {
+        ByteWriter writer = new ByteWriter().writeVarLong(state.getEpoch());
+        Memberships.writePosition(state.getPosition(), writer);
+        writer.writeLong(state.getChain())
+                .writeLong(state.getLeaderTimeMicros())
+                .writeVarLong(state.getChangeLogBytes());
+        writer.writeVarLong(0); // The number of table digests.
+        state.getLargeColumns().writeTo(writer);
+        state.getSessions().writeTo(writer);
+        state.getPendingWork().writeTo(writer);
+        return HEX.formatHex(writer.toByteArray());
     }
 
     private static RangeState createStateWithFailedConditions(Random random) {
