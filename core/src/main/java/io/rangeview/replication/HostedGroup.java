@@ -39,7 +39,6 @@ final class HostedGroup implements RaftGroup {
     private final ReadBarrier expiryBarrier =
             new ReadBarrier(TimeUnit.SECONDS.toMicros(1), TimeUnit.MILLISECONDS.toMicros(100));
 
-    private final ReadBarrier prepareBarrier = new ReadBarrier(PREPARE_BARRIER_MICROS, 0);
     private final QuorumWait quorumWait;
     private long appliedIndex;
     private long durableIndex;
@@ -191,14 +190,8 @@ final class HostedGroup implements RaftGroup {
         expiryBarrier.addEntry(index, timeMicros);
     }
 
-    @Override
-    public void addPrepareBarrier(long index, long timeMicros) {
-        prepareBarrier.addEntry(index, timeMicros);
-    }
-
     private long getReadBarrierIndex() {
-        long nowMicros = host.runtime().clusterClock().getTimeMicros();
-        return Math.max(expiryBarrier.getIndex(nowMicros), prepareBarrier.getIndex(nowMicros));
+        return expiryBarrier.getIndex(host.runtime().clusterClock().getTimeMicros());
     }
 
     @Override

@@ -9,8 +9,6 @@ import java.util.function.LongConsumer;
 
 /** This node's replica of one Raft group. Not thread-safe: only the shard's event loop calls it. */
 public interface RaftGroup {
-    long PREPARE_BARRIER_MICROS = 10_000;
-
     boolean isLeader();
 
     /** Returns the leader that this replica follows, itself included, or 0 if it knows none. */
@@ -59,9 +57,6 @@ public interface RaftGroup {
 
     /** Reports that the proposed entry at {@code index} tests expiries at {@code timeMicros}. Reads of a later second wait for it. */
     void addExpiryBarrier(long index, long timeMicros);
-
-    /** Reports that the entry at {@code index} prepares a transaction. Reads from {@link #PREPARE_BARRIER_MICROS} after {@code timeMicros} wait for it. */
-    void addPrepareBarrier(long index, long timeMicros);
 
     /** Returns the size of the entries after the commit index, by which the caller limits its proposals. */
     long getUncommittedBytes();

@@ -42,9 +42,6 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     public void addExpiryBarrier(long index, long timeMicros) {}
 
     @Override
-    public void addPrepareBarrier(long index, long timeMicros) {}
-
-    @Override
     public boolean hasCaughtUp() {
         return true;
     }

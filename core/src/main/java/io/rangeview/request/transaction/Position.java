@@ -3,6 +3,7 @@ package io.rangeview.request.transaction;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ClusterClock;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +23,11 @@ public record Position(long rank, long timeMicros, long overtakeMicros, boolean 
 
     public Position(long rank, long timeMicros) {
         this(rank, timeMicros, NOT_OVERTAKEN, false);
+    }
+
+    /** Ranks follow the cluster time, unless a wrong clock has left a rank in the future. */
+    public static Position fromRank(long rank, long nowMicros) {
+        return new Position(rank, rank <= nowMicros + ClusterClock.TOLERANCE_MICROS ? rank : nowMicros);
     }
 
     @Override

@@ -19,6 +19,8 @@ public sealed interface TransactionRequest extends Encodable {
     int RESOLVE_TAG = 5;
     int FORGET_TAG = 6;
     int RENEW_LEASE_TAG = 7;
+    int AWAIT_TAG = 8;
+    int RESERVE_RANK_TAG = 9;
 
     /**
      * Stores a part as an intent, and returns a {@link Vote}. It has its own {@link WriteKind} instead of a tag.
@@ -37,6 +39,28 @@ public sealed interface TransactionRequest extends Encodable {
             write.writeTo(writer);
             partId.writeTo(writer);
             writer.writeLong(startMicros);
+        }
+    }
+
+    /** Tells a part that its transaction will reserve a rank, and returns a {@link Vote}. A blocked part votes once it is free, or after a timeout. */
+    record Await(PartId partId) implements TransactionRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            partId.writeTo(writer.writeByte(AWAIT_TAG));
+        }
+    }
+
+    /** Returns a {@link Vote} for at least {@code minRank}, and for more than all ranks that the range has reserved before. */
+    record ReserveRank(TransactionId transactionId, long minRank) implements TransactionRequest {
+        @Override
+        public PartId partId() {
+            return transactionId.getHomePart();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            transactionId.writeTo(writer.writeByte(RESERVE_RANK_TAG));
+            writer.writeLong(minRank);
         }
     }
 
@@ -156,6 +180,8 @@ public sealed interface TransactionRequest extends Encodable {
             case RESOLVE_TAG -> new Resolve(TransactionId.readFrom(reader));
             case FORGET_TAG -> new Forget(TransactionId.readFrom(reader));
             case RENEW_LEASE_TAG -> new RenewLease(TransactionId.readFrom(reader));
+            case AWAIT_TAG -> new Await(PartId.readFrom(reader));
+            case RESERVE_RANK_TAG -> new ReserveRank(TransactionId.readFrom(reader), reader.readLong());
             default -> throw new DecodingException("unknown transaction request tag " + tag);
         };
     }

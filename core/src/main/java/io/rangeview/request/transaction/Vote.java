@@ -7,14 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range's answer to a {@link TransactionRequest.Prepare} or {@link TransactionRequest.Confirm}.
+ * A range's answer to a request before the decision.
  *
  * @param rank with {@code timeMicros}, the least that the partition accepts
  * @param overtakeMicros the time of the first later write of the same writer that precedes the part, or {@link Position#NOT_OVERTAKEN}
  * @param conditionMicros the latest time at which a condition may read the part's cells without seeing it, or 0
  * @param currentRows the rows on which the part's conditions failed
  * @param isFenced whether the home range stored no intent, because it accepts only an initial rank of at least {@code rank}
- * @param predecessorCount how many undecided parts of the partition have a lower rank
+ * @param contention what a prepare or an await has met
  */
 public record Vote(
         long rank,
@@ -23,20 +23,25 @@ public record Vote(
         long conditionMicros,
         @Nullable ReadResult currentRows,
         boolean isFenced,
-        int predecessorCount) {
-    public static Vote createFenced(long minInitialRank) {
-        return new Vote(minInitialRank, 0, Position.NOT_OVERTAKEN, 0, null, true, 0);
+        Contention contention) {
+    private static final Contention[] CONTENTIONS = Contention.values();
+
+    /** In ascending order. The ordinals are stored. */
+    public enum Contention {
+        NONE,
+        /** The partition had another undecided part, so the transaction needs a reserved rank. */
+        CONTENDED,
+        /** That part is optimistic, and the transaction must await it first. */
+        BLOCKED
     }
 
-    public static Vote create(Position position, @Nullable ReadResult currentRows, int predecessorCount) {
+    public static Vote createFenced(long minInitialRank) {
+        return new Vote(minInitialRank, 0, Position.NOT_OVERTAKEN, 0, null, true, Contention.NONE);
+    }
+
+    public static Vote create(Position position, @Nullable ReadResult currentRows, Contention contention) {
         return new Vote(
-                position.rank(),
-                position.timeMicros(),
-                Position.NOT_OVERTAKEN,
-                0,
-                currentRows,
-                false,
-                predecessorCount);
+                position.rank(), position.timeMicros(), Position.NOT_OVERTAKEN, 0, currentRows, false, contention);
     }
 
     /** Returns the vote that satisfies both, without rows. */
@@ -48,7 +53,7 @@ public record Vote(
                 Math.max(conditionMicros, other.conditionMicros),
                 null,
                 isFenced || other.isFenced,
-                Math.max(predecessorCount, other.predecessorCount));
+                contention.compareTo(other.contention) > 0 ? contention : other.contention);
     }
 
     public ReadResult toResult() {
@@ -58,7 +63,7 @@ public record Vote(
                 .writeLong(overtakeMicros)
                 .writeVarLong(conditionMicros)
                 .writeBoolean(isFenced)
-                .writeVarLong(predecessorCount)
+                .writeEnum(contention)
                 .writeNullableBytes(currentRows == null ? null : currentRows.rows());
         return new ReadResult(currentRows == null ? 0 : currentRows.rowCount(), writer.toByteArray(), null, List.of());
     }
@@ -70,9 +75,9 @@ public record Vote(
         long overtakeMicros = reader.readLong();
         long conditionMicros = reader.readVarLong();
         boolean isFenced = reader.readBoolean();
-        int predecessorCount = reader.readVarInt();
+        Contention contention = reader.readEnum(CONTENTIONS);
         byte[] rows = reader.readNullableBytes();
         ReadResult currentRows = rows == null ? null : new ReadResult(result.rowCount(), rows, null, List.of());
-        return new Vote(rank, timeMicros, overtakeMicros, conditionMicros, currentRows, isFenced, predecessorCount);
+        return new Vote(rank, timeMicros, overtakeMicros, conditionMicros, currentRows, isFenced, contention);
     }
 }

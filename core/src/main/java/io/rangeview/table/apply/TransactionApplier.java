@@ -13,7 +13,7 @@ import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.request.transaction.Vote;
-import io.rangeview.runtime.ClusterClock;
+import io.rangeview.request.transaction.Vote.Contention;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -30,8 +30,8 @@ import io.rangeview.table.transaction.IntentTable;
 import io.rangeview.table.transaction.LockSet;
 import io.rangeview.table.transaction.PartitionQueue;
 import io.rangeview.table.transaction.PartitionToken;
-import io.rangeview.table.transaction.PredecessorWait;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * WriteApplier}, each method returns the one outcome that its entry records. A request that can be repeated gets an unrecorded one.
  */
 final class TransactionApplier {
+    /** A part whose transaction started earlier votes for the leader's time, so that its TTLs are not shortened. */
+    private static final long MAX_START_AGE_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
     private final WriteStages.Context context;
     private final RangeState state;
     private final IntentTable intents;
@@ -89,6 +92,16 @@ final class TransactionApplier {
         }
         return switch (command.request()) {
             case TransactionRequest.Prepare prepare -> preparePart(command, prepare);
+            case TransactionRequest.Await(PartId partId) -> {
+                awaitOptimisticPart(id, partId);
+                yield null;
+            }
+            case TransactionRequest.ReserveRank reservation -> {
+                Position position =
+                        Position.fromRank(intents.reserveRank(reservation.minRank()), state.getLeaderTimeMicros());
+                answerRequest(id, Vote.create(position, null, Contention.NONE).toResult());
+                yield null;
+            }
             case TransactionRequest.Confirm confirm -> confirmPart(id, confirm.partId(), confirm.position());
             case TransactionRequest.Decide(Decision decision, WriteTimestamp timestamp) ->
                 decideTransaction(id, decision.transactionId(), decision, timestamp);
@@ -170,7 +183,7 @@ final class TransactionApplier {
                 command.refusedViewRanges(),
                 uncertaintySeconds,
                 position);
-        Vote vote = Vote.create(position, null, 0);
+        Vote vote = Vote.create(position, null, Contention.NONE);
         if (write.conditions() == null) {
             WriteResult result = WriteStages.decideWrite(context, check);
             if (!(result instanceof WriteResult.Unedited passed)) {
@@ -181,20 +194,49 @@ final class TransactionApplier {
             return null;
         }
         Position votedPosition = new Position(vote.rank(), vote.timeMicros());
-        Intent part = storeIntent(partId, table, write, new Intent.Status(Stage.PREPARED, votedPosition, null));
-        return createOutcome(id, vote.mergeVote(getQueue(part).createVote(part)));
+        PartitionQueue queue = intents.findQueue(PartitionToken.fromWrite(write));
+        boolean isOptimistic = queue == null || !queue.hasUndecidedPart();
+        Intent part =
+                storeIntent(partId, table, write, new Intent.Status(Stage.PREPARED, votedPosition, null, isOptimistic));
+        Vote queueVote = getQueue(part).createVote(part);
+        return createOutcome(
+                id, vote.mergeVote(queueVote).mergeVote(Vote.create(votedPosition, null, decideContention(part))));
     }
 
-    /** Ranks follow the cluster time, unless a wrong clock has left a rank in the future. */
+    private void awaitOptimisticPart(WriteId id, PartId partId) {
+        Intent part = intents.findPart(partId);
+        if (part == null || part.getStage() != Stage.PREPARED) {
+            unrecordedOutcomes.add(new WriteOutcome(id, RequestException.createAbortedBatch()));
+            return;
+        }
+        intents.updateIntent(part, new Intent.Status(Stage.PREPARED, part.getPosition(), null));
+        Contention contention = decideContention(requireNonNull(intents.findPart(partId)));
+        Position position = Position.fromRank(intents.getNextRank(part.partition()), state.getLeaderTimeMicros());
+        answerRequest(id, Vote.create(position, null, contention).toResult());
+    }
+
+    private Contention decideContention(Intent part) {
+        PartitionQueue queue = getQueue(part);
+        Intent optimisticPart = queue.findOptimisticPart(part);
+        Contention contention = part.isOptimistic() ? Contention.NONE : Contention.CONTENDED;
+        if (optimisticPart != null && queue.canPassPart(part, optimisticPart, state.getLeaderTimeMicros())) {
+            // The stalled part may still be applied first. No read may then show it without this one.
+            intents.getPassedParts().addPart(part);
+        } else if (optimisticPart != null) {
+            contention = Contention.BLOCKED;
+        }
+        return contention;
+    }
+
     private Position proposePosition(TransactionRequest.Prepare prepare) {
         long nowMicros = state.getLeaderTimeMicros();
         // An earlier read may have seen a value expire by now, and so must the conditions.
-        boolean takesLeaderTime = prepare.write().conditions() != null
-                || prepare.startMicros() < nowMicros - PredecessorWait.MAX_START_AGE_MICROS;
+        boolean takesLeaderTime =
+                prepare.write().conditions() != null || prepare.startMicros() < nowMicros - MAX_START_AGE_MICROS;
         long rank = Math.max(
                 Math.max(prepare.partId().transactionId().initialRank(), takesLeaderTime ? nowMicros : 0),
                 intents.getNextRank(PartitionToken.fromWrite(prepare.write())));
-        return new Position(rank, rank <= nowMicros + ClusterClock.TOLERANCE_MICROS ? rank : nowMicros);
+        return Position.fromRank(rank, nowMicros);
     }
 
     private @Nullable WriteOutcome confirmPart(WriteId id, PartId partId, Position position) {
@@ -281,8 +323,7 @@ final class TransactionApplier {
         ReadResult currentRows = result instanceof WriteResult.ConditionsFailed failed ? failed.currentRows() : null;
         return outcome.failure() != null
                 ? outcome
-                : createOutcome(
-                        id, Vote.create(position, currentRows, getQueue(part).countPredecessors(part)));
+                : createOutcome(id, Vote.create(position, currentRows, Contention.NONE));
     }
 
     private @Nullable WriteOutcome applyQueuedWrite(Intent intent, PartitionWrite write) {

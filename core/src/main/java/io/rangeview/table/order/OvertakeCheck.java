@@ -279,7 +279,7 @@ public final class OvertakeCheck {
                         findConditionMicros(earlierWrites),
                         null,
                         false,
-                        0)
+                        Vote.Contention.NONE)
                 .toResult();
     }
 

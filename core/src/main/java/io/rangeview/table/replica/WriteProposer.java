@@ -7,11 +7,13 @@ import io.rangeview.flow.DiskAdmission;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.transaction.PartId;
 import io.rangeview.request.transaction.TransactionRequest;
+import io.rangeview.request.transaction.Vote;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.apply.AppliedBatch;
@@ -106,8 +108,22 @@ public final class WriteProposer {
             callback.accept(new Reply.Failure(TransactionLeases.createRefusal()));
         } else if (step instanceof TransactionRequest.Commit) {
             proposeAttempt(id, write, reply -> answerCommit(step.partId(), reply, callback));
+        } else if (step instanceof TransactionRequest.Await) {
+            proposeAttempt(id, write, reply -> answerAwait(step.partId(), reply, callback));
         } else {
             proposeAttempt(id, write, callback);
+        }
+    }
+
+    private void answerAwait(PartId partId, Reply reply, Consumer<Reply> callback) {
+        if (reply instanceof Reply.Success(ReadResult result) && result != null) {
+            replica.getIntents()
+                    .awaitUnblocked(
+                            partId,
+                            Vote.fromResult(result),
+                            vote -> callback.accept(new Reply.Success(vote.toResult())));
+        } else {
+            callback.accept(reply);
         }
     }
 
@@ -172,9 +188,6 @@ public final class WriteProposer {
             addPendingBytes(write.payload().length);
             if (write.mayTestExpiry()) {
                 replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
-            }
-            if (write.kind() == WriteKind.PREPARE) {
-                replica.getRaftGroup().addPrepareBarrier(index, timeMicros);
             }
             replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());
         }

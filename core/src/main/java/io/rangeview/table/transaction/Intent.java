@@ -47,23 +47,33 @@ public record Intent(
     /**
      * @param position a lower bound until the part is confirmed or committed. For a queued write, only its time counts
      * @param waiterId the request that running the intent answers: the queued write, or the confirmation
+     * @param isOptimistic whether the part was prepared beside no undecided one, and has had no request since. Its transaction may
+     *     then lack other intents, and still keep this rank
      */
     public record Status(
-            Stage stage, Position position, @Nullable WriteId waiterId) implements Encodable {
+            Stage stage, Position position, @Nullable WriteId waiterId, boolean isOptimistic) implements Encodable {
+        private static final int WAITER_FLAG = 1;
+        private static final int OPTIMISTIC_FLAG = 2;
+
+        public Status(Stage stage, Position position, @Nullable WriteId waiterId) {
+            this(stage, position, waiterId, false);
+        }
+
         @Override
         public void writeTo(ByteWriter writer) {
             position.writeTo(writer.writeEnum(stage));
-            writer.writeBoolean(waiterId != null);
+            writer.writeByte((waiterId == null ? 0 : WAITER_FLAG) | (isOptimistic ? OPTIMISTIC_FLAG : 0));
             if (waiterId != null) {
                 waiterId.writeTo(writer);
             }
         }
 
         static Status readFrom(ByteReader reader) {
-            return new Status(
-                    reader.readEnum(STAGES),
-                    Position.readFrom(reader),
-                    reader.readBoolean() ? WriteId.readFrom(reader) : null);
+            Stage stage = reader.readEnum(STAGES);
+            Position position = Position.readFrom(reader);
+            int flags = reader.readByte();
+            WriteId waiterId = (flags & WAITER_FLAG) == 0 ? null : WriteId.readFrom(reader);
+            return new Status(stage, position, waiterId, (flags & OPTIMISTIC_FLAG) != 0);
         }
     }
 
@@ -73,6 +83,10 @@ public record Intent(
 
     public Position getPosition() {
         return status.position();
+    }
+
+    public boolean isOptimistic() {
+        return status.isOptimistic();
     }
 
     /** Requires a part. */

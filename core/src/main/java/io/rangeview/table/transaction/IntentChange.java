@@ -18,6 +18,7 @@ sealed interface IntentChange extends Encodable {
     int FORGET_TAG = 4;
     int FENCE_TAG = 5;
     int SET_APPLIED_RANKS_TAG = 6;
+    int RESERVE_RANK_TAG = 7;
 
     record Add(Intent intent) implements IntentChange {
         @Override
@@ -61,6 +62,13 @@ sealed interface IntentChange extends Encodable {
         }
     }
 
+    record ReserveRank(long rank) implements IntentChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(RESERVE_RANK_TAG).writeLong(rank);
+        }
+    }
+
     /** Only a checkpoint has it. */
     record SetAppliedRanks(AppliedRanks ranks) implements IntentChange {
         @Override
@@ -93,6 +101,7 @@ sealed interface IntentChange extends Encodable {
             case FORGET_TAG -> new Forget(TransactionId.readFrom(reader));
             case FENCE_TAG -> new Fence(reader.readVarLong());
             case SET_APPLIED_RANKS_TAG -> new SetAppliedRanks(AppliedRanks.readFrom(reader));
+            case RESERVE_RANK_TAG -> new ReserveRank(reader.readLong());
             default -> throw new DecodingException("unknown intent change tag " + tag);
         };
     }

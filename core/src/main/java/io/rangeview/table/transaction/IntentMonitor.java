@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.transaction.Decision;
 import io.rangeview.request.transaction.PartId;
+import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.TransactionId;
+import io.rangeview.request.transaction.Vote;
+import io.rangeview.request.transaction.Vote.Contention;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.table.transaction.Intent.Stage;
@@ -39,6 +42,10 @@ public final class IntentMonitor {
 
     static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
     static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Only a log entry can let a blocked part pass a stalled one, so its coordinator asks again after this time. */
+    static final long BLOCKED_VOTE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final int MAX_STEPS_PER_ROUND = 256;
     private static final int MAX_RUNNING_RECOVERIES = 256;
 
@@ -77,7 +84,7 @@ public final class IntentMonitor {
     private static final class Progress {
         final List<Waiter> waiters = new ArrayList<>(0);
         long changeNanos;
-        boolean delaysRead;
+        boolean delaysRequest;
 
         Progress(long changeNanos) {
             this.changeNanos = changeNanos;
@@ -161,8 +168,8 @@ public final class IntentMonitor {
         Predicate<Intent> isBlocking =
                 intent -> intent.getStage() != Stage.DELETING && intent.locks().overlapsRead(keys);
         List<Long> indexes = listIndexes(isBlocking);
-        indexes.forEach(index -> getProgress(index).delaysRead = true);
-        addWaiter(indexes, isBlocking, callback);
+        indexes.forEach(index -> getProgress(index).delaysRequest = true);
+        addWaiter(indexes, isBlocking, WAIT_TIMEOUT_NANOS, callback);
     }
 
     /** Waits for the current parts in the tables that {@code tableFilter} selects. Another range may have applied their transactions, or later ones. */
@@ -170,13 +177,34 @@ public final class IntentMonitor {
         Predicate<Intent> isBlocking = intent -> (intent.isUndecided() || intent.getStage() == Stage.COMMITTED)
                 && tableFilter.test(intent.partition().tableId())
                 && !replica.isDamaged(intent.partition().tableId());
-        addWaiter(listIndexes(isBlocking), isBlocking, callback);
+        addWaiter(listIndexes(isBlocking), isBlocking, WAIT_TIMEOUT_NANOS, callback);
     }
 
     /** Waits until the committed part {@code partId} is applied in full. */
     public void awaitPart(PartId partId, Consumer<Boolean> callback) {
         Intent part = table.findPart(partId);
-        addWaiter(part == null ? List.of() : List.of(part.index()), intent -> partId.equals(intent.partId()), callback);
+        addWaiter(
+                part == null ? List.of() : List.of(part.index()),
+                intent -> partId.equals(intent.partId()),
+                WAIT_TIMEOUT_NANOS,
+                callback);
+    }
+
+    /** Passes a vote of {@code partId} to {@code callback}: one above the optimistic part once that blocks no longer, or else {@code vote}. */
+    public void awaitUnblocked(PartId partId, Vote vote, Consumer<Vote> callback) {
+        Intent part = vote.contention() == Contention.BLOCKED ? table.findPart(partId) : null;
+        PartitionQueue queue = part == null ? null : table.findQueue(part.partition());
+        if (part == null || queue == null) {
+            callback.accept(vote);
+            return;
+        }
+        Intent optimisticPart = queue.findOptimisticPart(part);
+        List<Long> indexes = optimisticPart == null ? List.of() : List.of(optimisticPart.index());
+        indexes.forEach(index -> getProgress(index).delaysRequest = true);
+        addWaiter(indexes, Intent::isOptimistic, BLOCKED_VOTE_TIMEOUT_NANOS, isUnblocked -> {
+            Position position = Position.fromRank(table.getNextRank(part.partition()), replica.getLeaderTimeMicros());
+            callback.accept(isUnblocked ? Vote.create(position, null, Contention.CONTENDED) : vote);
+        });
     }
 
     /** Follows the applied entries. Each of {@code encodedChanges} is a result of {@link IntentTable#takeChanges}. */
@@ -256,7 +284,7 @@ public final class IntentMonitor {
             case IntentChange.Decide(Decision decision) ->
                 progressByDecision.put(decision.transactionId(), new Progress(nowNanos));
             case IntentChange.Forget(TransactionId id) -> progressByDecision.remove(id);
-            case IntentChange.Fence _, IntentChange.SetAppliedRanks _ -> {}
+            case IntentChange.Fence _, IntentChange.ReserveRank _, IntentChange.SetAppliedRanks _ -> {}
         }
     }
 
@@ -280,12 +308,13 @@ public final class IntentMonitor {
                 : List.of();
     }
 
-    private void addWaiter(List<Long> indexes, Predicate<Intent> isBlocking, Consumer<Boolean> callback) {
+    private void addWaiter(
+            List<Long> indexes, Predicate<Intent> isBlocking, long timeoutNanos, Consumer<Boolean> callback) {
         if (indexes.isEmpty()) {
             callback.accept(true);
             return;
         }
-        Waiter waiter = new Waiter(indexes, isBlocking, nanosSupplier.getAsLong() + WAIT_TIMEOUT_NANOS, callback);
+        Waiter waiter = new Waiter(indexes, isBlocking, nanosSupplier.getAsLong() + timeoutNanos, callback);
         waiters.add(waiter);
         advanceWaiter(waiter);
     }
@@ -341,8 +370,8 @@ public final class IntentMonitor {
     /** A follower acts only for its own reads. A confirmed part waits for others, so it delays nothing by its own fault. */
     private boolean isOverdue(Intent part, boolean isContended, long nowNanos) {
         Progress progress = getProgress(part.index());
-        boolean isAwaited = (progress.delaysRead || isContended) && part.getStage() != Stage.CONFIRMED;
-        return (replica.isLeader() || progress.delaysRead)
+        boolean isAwaited = (progress.delaysRequest || isContended) && part.getStage() != Stage.CONFIRMED;
+        return (replica.isLeader() || progress.delaysRequest)
                 && nowNanos - progress.changeNanos
                         >= getTimeoutNanos(part.getPartId().transactionId(), isAwaited);
     }

@@ -32,6 +32,7 @@ public final class IntentTable {
     private final PassedParts passedParts = new PassedParts();
     private AppliedRanks appliedRanks = new AppliedRanks();
     private long minInitialRank;
+    private long reservedRank;
     private long byteCount;
     private int intervalCount;
     private int conditionalPartCount;
@@ -143,6 +144,12 @@ public final class IntentTable {
         }
     }
 
+    /** Returns the lowest rank from {@code minRank} that exceeds all earlier results. */
+    public long reserveRank(long minRank) {
+        recordChange(new IntentChange.ReserveRank(Math.max(minRank, reservedRank + 1)));
+        return reservedRank;
+    }
+
     /** Returns the encoded changes since the last call, or null if there are none. */
     public byte @Nullable [] takeChanges() {
         if (unloggedChanges.isEmpty()) {
@@ -158,6 +165,9 @@ public final class IntentTable {
         List<IntentChange> changes = new ArrayList<>();
         changes.add(new IntentChange.Fence(minInitialRank));
         changes.add(new IntentChange.SetAppliedRanks(appliedRanks));
+        if (reservedRank != 0) {
+            changes.add(new IntentChange.ReserveRank(reservedRank));
+        }
         intentsByIndex.values().forEach(intent -> changes.add(new IntentChange.Add(intent)));
         decisions.values().forEach(decision -> changes.add(new IntentChange.Decide(decision)));
         return IntentChange.encodeChanges(changes);
@@ -180,6 +190,7 @@ public final class IntentTable {
             case IntentChange.Decide(Decision decision) -> decisions.put(decision.transactionId(), decision);
             case IntentChange.Forget(TransactionId transactionId) -> decisions.remove(transactionId);
             case IntentChange.Fence fence -> minInitialRank = fence.minInitialRank();
+            case IntentChange.ReserveRank(long rank) -> reservedRank = rank;
             case IntentChange.SetAppliedRanks(AppliedRanks ranks) -> appliedRanks = ranks;
         }
     }

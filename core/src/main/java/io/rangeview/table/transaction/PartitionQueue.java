@@ -35,6 +35,7 @@ public final class PartitionQueue {
     private final NavigableMap<Long, Intent> writesByIndex = new TreeMap<>();
     private final NavigableSet<Intent> parts = new TreeSet<>(RANK_ORDER);
     private final NavigableSet<Intent> confirmedParts = new TreeSet<>(RANK_ORDER);
+    private @Nullable Intent optimisticPart;
     private long byteCount;
 
     /** Returns whether a new write with {@code locks} must be queued. */
@@ -122,13 +123,23 @@ public final class PartitionQueue {
                 conditionMicros,
                 null,
                 false,
-                countPredecessors(part));
+                Vote.Contention.NONE);
     }
 
-    /** Returns the {@link Vote#predecessorCount} of {@code part}. */
-    public int countPredecessors(Intent part) {
-        return (int)
-                parts.headSet(part, false).stream().filter(Intent::isUndecided).count();
+    public boolean hasUndecidedPart() {
+        return parts.reversed().stream().anyMatch(Intent::isUndecided);
+    }
+
+    /** Returns the optimistic part, unless that is {@code part}. It was prepared before all other undecided ones. */
+    public @Nullable Intent findOptimisticPart(Intent part) {
+        return part.isOptimistic() ? null : optimisticPart;
+    }
+
+    /** Returns whether {@code part} may be ordered before {@code earlierPart} whatever their ranks, as only a read can connect them. */
+    public boolean canPassPart(Intent part, Intent earlierPart, long nowMicros) {
+        return isStalled(earlierPart, nowMicros)
+                && !earlierPart.overlapsIntent(part)
+                && writesByIndex.headMap(part.index()).values().stream().noneMatch(part::overlapsIntent);
     }
 
     /** Returns the time of a queued write that runs now. Unless it has conditions, that is not after a part that follows it. */
@@ -176,6 +187,9 @@ public final class PartitionQueue {
     void addIntent(Intent intent) {
         intentsByIndex.put(intent.index(), intent);
         byteCount += intent.byteCount();
+        if (intent.isOptimistic()) {
+            optimisticPart = intent;
+        }
         if (intent.getStage() == Stage.QUEUED) {
             writesByIndex.put(intent.index(), intent);
         } else {
@@ -189,6 +203,9 @@ public final class PartitionQueue {
     void removeIntent(Intent intent) {
         intentsByIndex.remove(intent.index());
         byteCount -= intent.byteCount();
+        if (intent.isOptimistic()) {
+            optimisticPart = null;
+        }
         if (writesByIndex.remove(intent.index()) == null) {
             parts.remove(intent);
             confirmedParts.remove(intent);

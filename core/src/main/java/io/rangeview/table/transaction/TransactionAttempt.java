@@ -12,6 +12,7 @@ import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.request.transaction.Vote;
+import io.rangeview.request.transaction.Vote.Contention;
 import io.rangeview.runtime.EventLoop;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class TransactionAttempt {
 
     private static final int MAX_RESULT_BYTES = 16 << 20;
 
+    /** A blocked transaction keeps its own locks, so it waits no longer than an abandoned one would. */
+    private static final long MAX_AWAIT_COUNT =
+            IntentMonitor.IDLE_TIMEOUT_NANOS / IntentMonitor.BLOCKED_VOTE_TIMEOUT_NANOS;
+
     private final TransactionSender sender;
     private final TransactionFinisher finisher;
     private final TransactionId id;
@@ -46,9 +51,9 @@ final class TransactionAttempt {
     private final Map<Integer, Integer> rangesByLockedPart = new TreeMap<>();
 
     private final Map<Integer, Long> ranksByPart = new TreeMap<>();
-    private final Map<Integer, Integer> predecessorCountsByPart = new TreeMap<>();
+    private final Map<Integer, Contention> contentionsByPart = new TreeMap<>();
     private final SortedMap<Integer, ConditionResult> failuresByPart = new TreeMap<>();
-    private Vote mergedVote = new Vote(0, 0, Position.NOT_OVERTAKEN, 0, null, false, 0);
+    private Vote mergedVote = Vote.create(new Position(0, 0), null, Contention.NONE);
     private @Nullable RequestException failure;
     private boolean isHomeVotePending = true;
     private long minInitialRank;
@@ -62,20 +67,23 @@ final class TransactionAttempt {
         this.ranges = ranges;
     }
 
-    CompletableFuture<ConditionalBatchResult> runAttempt(long startMicros, EventLoop loop, LongSupplier timeSupplier) {
+    /** @param rankReserver reserves a rank of at least its argument */
+    CompletableFuture<ConditionalBatchResult> runAttempt(
+            long startMicros, EventLoop loop, LongFunction<CompletableFuture<Vote>> rankReserver) {
         loop.execute(() -> loop.schedule(HOME_VOTE_TIMEOUT_NANOS, this::abortIfHomeVoteIsPending));
         List<Integer> partIndexes = IntStream.range(0, parts.size()).boxed().toList();
         return collectVotes(
                         partIndexes,
                         TransactionFinisher.MAX_PARALLEL_REQUESTS,
                         index -> new TransactionRequest.Prepare(new PartId(id, index), startMicros, parts.get(index)))
+                .thenCompose(_ -> getMergedVote().contention() == Contention.NONE
+                        ? CompletableFuture.completedFuture(null)
+                        : awaitOptimisticParts(0).thenCompose(_ -> reserveRank(rankReserver)))
                 .thenCompose(_ -> confirmRank(
                         partIndexes.stream().filter(this::needsConfirmation).toList()))
                 .thenCompose(_ -> {
                     SortedMap<Integer, ConditionResult> failures = getFailures();
-                    return failures.isEmpty()
-                            ? awaitPredecessors(loop, timeSupplier).thenCompose(_ -> commitTransaction())
-                            : rejectTransaction(failures);
+                    return failures.isEmpty() ? commitTransaction() : rejectTransaction(failures);
                 });
     }
 
@@ -98,40 +106,43 @@ final class TransactionAttempt {
                 index -> new TransactionRequest.Confirm(new PartId(id, index), position));
     }
 
-    private CompletableFuture<Void> awaitPredecessors(EventLoop loop, LongSupplier timeSupplier) {
-        return new PredecessorWait(
-                        loop,
-                        timeSupplier,
-                        getMergedVote().rank(),
-                        this::getMaxPredecessorCount,
-                        parts.getFirst().conditions() == null ? this::refreshPredecessorCounts : null)
-                .awaitPredecessors();
+    /** The optimistic parts of this transaction get the request too, and all at once, because the awaited ones may be blocked by them. */
+    private CompletableFuture<Void> awaitOptimisticParts(int awaitCount) {
+        List<Integer> partIndexes = listPartsToAwait();
+        if (partIndexes.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (awaitCount == MAX_AWAIT_COUNT) {
+            return failAttempt(RequestException.createAbortedBatch());
+        }
+        return collectVotes(
+                        partIndexes, partIndexes.size(), index -> new TransactionRequest.Await(new PartId(id, index)))
+                .thenCompose(_ -> awaitOptimisticParts(awaitCount + 1));
     }
 
-    /** The answers may follow the decision, so a failure must not abort anything. */
-    private CompletableFuture<Void> refreshPredecessorCounts() {
-        Vote vote = getMergedVote();
-        Position position = new Position(vote.rank(), vote.timeMicros());
-        return CompletableFuture.allOf(listPartsWithPredecessors().stream()
-                .map(index -> sender.sendRequest(
-                                ranges.get(index), new TransactionRequest.Confirm(new PartId(id, index), position), 0)
-                        .thenAccept(result -> recordPredecessorCount(index, Vote.fromResult(requireNonNull(result)))))
-                .toArray(CompletableFuture<?>[]::new));
+    private synchronized List<Integer> listPartsToAwait() {
+        return contentionsByPart.containsValue(Contention.BLOCKED)
+                ? contentionsByPart.keySet().stream()
+                        .filter(index -> contentionsByPart.get(index) != Contention.CONTENDED)
+                        .toList()
+                : List.of();
     }
 
-    private synchronized void recordPredecessorCount(int partIndex, Vote vote) {
-        predecessorCountsByPart.compute(
-                partIndex, (_, _) -> vote.predecessorCount() == 0 ? null : vote.predecessorCount());
+    private CompletableFuture<Void> reserveRank(LongFunction<CompletableFuture<Vote>> rankReserver) {
+        return rankReserver
+                .apply(getMergedVote().rank())
+                .thenAccept(this::mergeVote)
+                .exceptionallyCompose(cause -> failAttempt((RequestException) getCause(cause)));
     }
 
-    private synchronized int getMaxPredecessorCount() {
-        return predecessorCountsByPart.isEmpty() ? 0 : Collections.max(predecessorCountsByPart.values());
+    private CompletableFuture<Void> failAttempt(RequestException cause) {
+        recordFailure(cause);
+        abortPartsIfFailed();
+        return CompletableFuture.failedFuture(cause);
     }
 
-    private synchronized List<Integer> listPartsWithPredecessors() {
-        return predecessorCountsByPart.keySet().stream()
-                .limit(TransactionFinisher.MAX_PARALLEL_REQUESTS)
-                .toList();
+    private synchronized void mergeVote(Vote vote) {
+        mergedVote = mergedVote.mergeVote(vote);
     }
 
     private synchronized boolean needsConfirmation(int partIndex) {
@@ -176,8 +187,8 @@ final class TransactionAttempt {
         } else {
             rangesByLockedPart.put(partIndex, ranges.get(partIndex));
             ranksByPart.put(partIndex, vote.rank());
-            recordPredecessorCount(partIndex, vote);
-            mergedVote = mergedVote.mergeVote(vote);
+            contentionsByPart.put(partIndex, vote.contention());
+            mergeVote(vote);
             resultBytes += vote.currentRows() == null ? 0 : vote.currentRows().rows().length;
             if (resultBytes > MAX_RESULT_BYTES) {
                 recordFailure(new RequestException(

@@ -28,6 +28,7 @@ public final class TransactionCoordinator {
     private final EventLoop loop;
     private final LongSupplier timeSupplier;
     private final TransactionSender sender;
+    private final RankSequencer sequencer;
 
     /**
      * @param firstNonce random
@@ -46,6 +47,7 @@ public final class TransactionCoordinator {
         this.loop = loop;
         this.timeSupplier = timeSupplier;
         this.sender = sender;
+        this.sequencer = new RankSequencer(sender, layout);
     }
 
     /**
@@ -80,7 +82,11 @@ public final class TransactionCoordinator {
                 ? new LeaseRenewingSender(sender, id, timeSupplier)
                 : sender;
         TransactionAttempt attempt = new TransactionAttempt(attemptSender, id, parts, ranges);
-        return attempt.runAttempt(startMicros, loop, timeSupplier)
+        // The current time is likely to exceed all reserved ranks, which saves a round trip.
+        return attempt.runAttempt(
+                        startMicros,
+                        loop,
+                        minRank -> sequencer.reserveRank(id, Math.max(minRank, timeSupplier.getAsLong())))
                 .exceptionallyCompose(failure -> attemptNumber < MAX_ATTEMPT_COUNT
                                 && RequestException.hasCode(
                                         TransactionAttempt.getCause(failure), RequestException.Code.BATCH_ABORTED)

@@ -9,7 +9,11 @@
  * <ol>
  *   <li><b>Prepare.</b> A range checks the limits and the write order of its part, and stores it as an {@link
  *       io.rangeview.table.transaction.Intent}, which locks the rows and key intervals that it names. It never waits. Its vote is a
- *       rank above those of the partition's other intents and applied parts. The highest vote is the final rank.
+ *       rank above those of the partition's other intents and applied parts. The highest vote is the final rank. A part that meets no
+ *       undecided one is <i>optimistic</i>; if all are, the next two steps are skipped.
+ *   <li><b>Await</b> waits until the optimistic parts that the transaction has met are so no longer, and votes above them. Any later
+ *       step ends a part's optimism, this one too. It is skipped if there are none, as in a partition that always has a batch.
+ *   <li><b>ReserveRank</b> takes the final rank from the {@link io.rangeview.table.transaction.RankSequencer}.
  *   <li><b>Confirm</b> tells the final rank to the parts that voted for a lower one, and to all if there are conditions. Such a part
  *       waits until no part of a lower rank overlaps it, and only then tests its conditions, limits and write order.
  *   <li><b>Decide</b> logs the decision in the home range. That is the commit point. It fails if the intent of part 0 is gone.
@@ -30,12 +34,13 @@
  *       and neither it nor a write queued before it locks the same rows. Transactions without
  *       conditions therefore share their locks, and any number of them proceed at once on one row.
  *   <li>T2. Every part has stored the final rank before the decision. So a part that is prepared later ranks higher.
- *   <li>T3. There is no deadlock. A part waits only for lower ranks, and no part waits for a queued write.
+ *   <li>T3. There is no deadlock. A part waits only for lower ranks or an optimistic part, whose transaction waits for nothing.
  *   <li>T4. A committed part is applied, once, without limits or refusals.
  *   <li>T5. Nothing unfinished is evicted. Beyond the limits of the {@link io.rangeview.table.transaction.IntentTable}, a prepare is
  *       {@code Overloaded}.
- *   <li>T6. A transaction commits only once all that precede it have stored all their intents ({@link
- *       io.rangeview.table.transaction.PredecessorWait}). So a read that starts after it was seen also waits for those.
+ *   <li>T6. A transaction commits only once all that precede it, also through others, have all their intents. So a read that starts
+ *       after it was seen waits for those. One without a reserved rank follows only committed ones. One with a lower reserved rank had
+ *       asked for it by then, and so had finished its prepares and its await. A part that passes a stalled one precedes it.
  * </ul>
  *
  * <h2>Other work</h2>

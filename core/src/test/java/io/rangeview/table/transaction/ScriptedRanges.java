@@ -8,6 +8,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.transaction.TransactionRequest;
+import io.rangeview.request.transaction.Vote;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -63,7 +64,6 @@ final class ScriptedRanges implements TransactionSender {
     private final Map<WriteId, Message> unansweredMessages = new HashMap<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final List<Timer> timers = new ArrayList<>();
-    private final List<Timer> predecessorTimers = new ArrayList<>();
     private final EventLoop loop = new ScriptedLoop();
     private final TransactionCoordinator coordinator =
             new TransactionCoordinator(COORDINATOR_ID, 0, LAYOUT, loop, this::getCoordinatorMicros, this);
@@ -143,14 +143,22 @@ final class ScriptedRanges implements TransactionSender {
         deliverAll(_ -> true);
     }
 
-    /** Also delivers the matching requests that follow from these, and advances the time through each {@link PredecessorWait}. */
+    /** Also delivers the matching requests that follow from these. */
     void deliverAll(Predicate<Message> filter) {
         runTasks();
-        while (messages.stream().anyMatch(filter) || hasPredecessorTimer()) {
-            if (messages.stream().anyMatch(filter)) {
-                deliverMessage(findMessage(filter));
-            } else {
-                runPredecessorTimer();
+        while (messages.stream().anyMatch(filter)) {
+            deliverMessage(findMessage(filter));
+        }
+    }
+
+    /** Tells the optimistic parts that their stored ranks are final, so that later transactions need not await their decisions. */
+    void confirmOptimisticParts() {
+        for (int range = 0; range < ranges.size(); range++) {
+            for (Intent part : getIntents(range).getIntents().stream()
+                    .filter(Intent::isOptimistic)
+                    .toList()) {
+                sendRequest(range, new TransactionRequest.Confirm(part.getPartId(), part.getPosition()), 0);
+                deliverMessage(messages.getLast());
             }
         }
     }
@@ -260,20 +268,15 @@ final class ScriptedRanges implements TransactionSender {
                     messages.add(message);
                 }
             });
+        } else if (message.request() instanceof TransactionRequest.Await await) {
+            monitors.get(message.range())
+                    .awaitUnblocked(
+                            await.partId(),
+                            Vote.fromResult(outcome.currentRows()),
+                            vote -> message.answer().complete(vote.toResult()));
         } else {
             message.answer().complete(outcome.currentRows());
         }
-    }
-
-    boolean hasPredecessorTimer() {
-        return !predecessorTimers.isEmpty();
-    }
-
-    void runPredecessorTimer() {
-        Timer timer = predecessorTimers.removeFirst();
-        nowMicros = Math.max(nowMicros, TimeUnit.NANOSECONDS.toMicros(timer.dueNanos()));
-        timer.task().run();
-        runTasks();
     }
 
     private void runTasks() {
@@ -335,8 +338,7 @@ final class ScriptedRanges implements TransactionSender {
 
         @Override
         public void schedule(long delayNanos, Runnable task) {
-            boolean isPredecessorWait = TimeUnit.NANOSECONDS.toMicros(delayNanos) <= PredecessorWait.MAX_WAIT_MICROS;
-            (isPredecessorWait ? predecessorTimers : timers).add(new Timer(getNowNanos() + delayNanos, task));
+            timers.add(new Timer(getNowNanos() + delayNanos, task));
         }
 
         @Override

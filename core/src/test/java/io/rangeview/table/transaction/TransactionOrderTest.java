@@ -161,15 +161,13 @@ final class TransactionOrderTest {
         ScriptedRanges cluster = new ScriptedRanges();
         List<Batch> batches = new ArrayList<>();
         List<CompletableFuture<ConditionalBatchResult>> results = new ArrayList<>();
-        while (batches.size() < batchCount || !cluster.messages.isEmpty() || cluster.hasPredecessorTimer()) {
+        while (batches.size() < batchCount || !cluster.messages.isEmpty()) {
             if (batches.size() < batchCount && (cluster.messages.isEmpty() || random.nextInt(3) == 0)) {
                 long client = 1L + (clientCount == batchCount ? batches.size() : random.nextInt(clientCount));
                 // Each client's clock has another offset.
                 WriteTimestamp timestamp = WriteTimestamp.ofDriver(cluster.getNowMicros() + 700 * client, client);
                 batches.add(createRandomBatch(random, "batch" + batches.size(), timestamp));
                 results.add(cluster.startTransaction(createWrites(batches.getLast())));
-            } else if (cluster.hasPredecessorTimer() && (cluster.messages.isEmpty() || random.nextBoolean())) {
-                cluster.runPredecessorTimer();
             } else {
                 cluster.deliverRandomMessage(random);
             }

@@ -31,7 +31,6 @@ import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.entry.RangeSchema;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +154,7 @@ final class TransactionTest {
     void readOfSeveralRowsShowsNoWriteWithoutTheBatchThatPrecededIt() {
         ranges.startTransaction(setDepot(2, "first"), setDepot(1, "first"));
         ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
         CompletableFuture<String> read = new CompletableFuture<>();
         KeyRange keys = new KeyRange(ScriptedRanges.getRowKey(1, STOP), ScriptedRanges.getRowKey(1, STOP + 2));
         ranges.getMonitor(1)
@@ -173,35 +173,6 @@ final class TransactionTest {
     }
 
     @Test
-    void batchWithADelayedPrepareFollowsOneThatWasVisibleBefore() {
-        assertOrderAfterDelayedPrepare(PredecessorWait.MAX_CLOCK_DIFFERENCE_MICROS);
-    }
-
-    @Test
-    @ExpectedFailure(message = "[last batch on the shared row]")
-    void batchWithADelayedPrepareFollowsOneThatWasVisibleBeforeAlthoughClocksDiffer() {
-        assertOrderAfterDelayedPrepare(500_000);
-    }
-
-    private void assertOrderAfterDelayedPrepare(long coordinatorOffsetMicros) {
-        ranges.coordinatorOffsetMicros = coordinatorOffsetMicros;
-        ranges.startTransaction(setDepot(0, "delayed"), setDepot(2, "delayed"));
-        ranges.deliverAll(isInRange(0));
-        ranges.startTransaction(setDepot(1, "visible"), setDepot(0, "visible"));
-        ranges.deliverAll(isOfAttempt(1));
-        assertThat(ranges.readValue(1, STOP, DEPOT)).isEqualTo("visible");
-        assertThat(ranges.getIntents(2).hasIntents())
-                .as("whether a read of range 2 waits")
-                .isFalse();
-
-        ranges.deliverAll();
-
-        assertThat(ranges.readValue(0, STOP, DEPOT))
-                .as("last batch on the shared row")
-                .isEqualTo("delayed");
-    }
-
-    @Test
     void refusedPartAbortsTheOthers() {
         var result = ranges.startTransaction(setDepot(0, "a"), setDepot(1, "a".repeat(70_000)));
         ranges.deliverAll();
@@ -216,6 +187,8 @@ final class TransactionTest {
         var results = IntStream.range(0, 50)
                 .mapToObj(index -> ranges.startTransaction(setDepot(0, "d" + index), setDepot(1, "d" + index)))
                 .toList();
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
         ranges.deliverAll(isRequest(Commit.class).negate());
         assertThat(ranges.getIntents(0).getDecisions()).hasSize(50);
 
@@ -274,6 +247,7 @@ final class TransactionTest {
     void queuedWriteDoesNotChangeARowThatALaterTransactionHasTested() {
         ranges.startTransaction(setDepot(2, "x"), createWrite(0, WriteTimestamp.NONE, update(STOP + 1, DEPOT, "x")));
         ranges.deliverAll(isRequest(Prepare.class).and(isInRange(0)));
+        ranges.confirmOptimisticParts();
         var write = ranges.write(
                 createWrite(0, WriteTimestamp.NONE, update(STOP, DEPOT, "write"), update(STOP + 1, DEPOT, "write")));
         var conditional = ranges.startTransaction(setDepot(1, "a"), requireDepot(setDepot(0, "a"), null));
@@ -320,6 +294,7 @@ final class TransactionTest {
         ranges.write(setDepot(0, "old"));
         ranges.startTransaction(setDepot(2, "x"), createWrite(0, WriteTimestamp.NONE, update(STOP + 2, DEPOT, "x")));
         ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
         ranges.write(createWrite(
                 0,
                 WriteTimestamp.NONE,

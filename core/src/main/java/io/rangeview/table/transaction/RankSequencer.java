@@ -1,0 +1,127 @@
+package io.rangeview.table.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.request.RequestException;
+import io.rangeview.request.transaction.TransactionId;
+import io.rangeview.request.transaction.TransactionRequest;
+import io.rangeview.request.transaction.Vote;
+import io.rangeview.schema.RangeLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves ranks in real-time order without a clock: a rank exceeds all that any node had received before it was requested. Three
+ * ranges store the highest one, and a reservation reads and then writes a majority of them. Thread-safe.
+ */
+final class RankSequencer {
+    private static final int RANGE_COUNT = 3;
+
+    /** Further transactions share one reservation, which bounds the load on those ranges by the number of nodes. */
+    static final int MAX_RUNNING_RESERVATIONS = 2;
+
+    private final TransactionSender sender;
+    private final List<Integer> ranges;
+    private int runningCount;
+    private @Nullable Reservation nextReservation;
+
+    private record Reservation(TransactionId firstId, long minRank, CompletableFuture<Vote> vote) {}
+
+    RankSequencer(TransactionSender sender, RangeLayout layout) {
+        this.sender = sender;
+        this.ranges = IntStream.range(0, layout.rangeCount() < RANGE_COUNT ? 1 : RANGE_COUNT)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns a vote for a rank of at least {@code minRank}. */
+    CompletableFuture<Vote> reserveRank(TransactionId id, long minRank) {
+        CompletableFuture<Vote> vote = joinNextReservation(id, minRank);
+        startNextReservation(0);
+        return vote;
+    }
+
+    private synchronized CompletableFuture<Vote> joinNextReservation(TransactionId id, long minRank) {
+        Reservation next = nextReservation;
+        nextReservation = next == null
+                ? new Reservation(id, minRank, new CompletableFuture<>())
+                : new Reservation(next.firstId(), Math.max(next.minRank(), minRank), next.vote());
+        return nextReservation.vote();
+    }
+
+    private synchronized @Nullable Reservation takeNextReservation(int finishedCount) {
+        runningCount -= finishedCount;
+        Reservation next = runningCount < MAX_RUNNING_RESERVATIONS ? nextReservation : null;
+        if (next != null) {
+            nextReservation = null;
+            runningCount++;
+        }
+        return next;
+    }
+
+    private void startNextReservation(int finishedCount) {
+        Reservation reservation = takeNextReservation(finishedCount);
+        if (reservation == null) {
+            return;
+        }
+        var _ = collectMajority(reservation.firstId(), reservation.minRank())
+                .thenCompose(votes -> storeHighestVote(reservation.firstId(), votes))
+                .whenComplete((vote, failure) -> {
+                    startNextReservation(1);
+                    if (failure == null) {
+                        reservation.vote().complete(vote);
+                    } else {
+                        reservation.vote().completeExceptionally(failure);
+                    }
+                });
+    }
+
+    private CompletableFuture<Vote> storeHighestVote(TransactionId id, List<Vote> votes) {
+        Vote highest = votes.stream().reduce(Vote::mergeVote).orElseThrow();
+        return votes.stream().allMatch(vote -> vote.rank() == highest.rank())
+                ? CompletableFuture.completedFuture(highest)
+                : collectMajority(id, highest.rank()).thenApply(_ -> highest);
+    }
+
+    private CompletableFuture<List<Vote>> collectMajority(TransactionId id, long minRank) {
+        Majority majority = new Majority();
+        for (int range : ranges) {
+            var _ = sender.sendRequest(range, new TransactionRequest.ReserveRank(id, minRank), 0)
+                    .whenComplete((result, failure) ->
+                            majority.addAnswer(failure == null ? Vote.fromResult(requireNonNull(result)) : null));
+        }
+        return majority.result;
+    }
+
+    private final class Majority {
+        private final CompletableFuture<List<Vote>> result = new CompletableFuture<>();
+        private final List<Vote> votes = new ArrayList<>();
+        private int failureCount;
+
+        /** @param vote null if the request failed */
+        void addAnswer(@Nullable Vote vote) {
+            List<Vote> currentVotes;
+            boolean hasFailed;
+            synchronized (this) {
+                if (vote == null) {
+                    failureCount++;
+                } else {
+                    votes.add(vote);
+                }
+                currentVotes = List.copyOf(votes);
+                hasFailed = failureCount > ranges.size() / 2;
+            }
+            if (currentVotes.size() > ranges.size() / 2) {
+                result.complete(currentVotes);
+            } else if (hasFailed) {
+                result.completeExceptionally(new RequestException(
+                        RequestException.Kind.UNAVAILABLE,
+                        "The batch was not applied: it met another batch, and no majority of the ranges " + ranges
+                                + ", which order such batches, answered in time"));
+            }
+        }
+    }
+}
