@@ -94,28 +94,23 @@ public final class AttemptCheck {
         if (attempt.confirmation() == Attempt.Confirmation.DOUBTFUL_WITH_GENERATED_KEY) {
             return isEarlierByClientClock || isEarlierByDelay;
         }
-        // A new connection shows no delay, but the equal write has measured the writer's only clock.
-        long maxClockLagMicros = isEarlierByDelay ? Long.MAX_VALUE : removalMicros - incoming.timestampMicros();
+        // A new connection shows no delay, but the writer's earlier writes have measured its only clock.
         return (isEarlierByDelay || timestamp.issueTime().mayBeEarlier())
                 && !attempt.isMonotonic()
-                && mayHaveEqualWrite(state, table, incoming, maxClockLagMicros);
+                && mayHaveEqualWrite(state, table, incoming)
+                && (isEarlierByDelay || state.getRecentWrites().wasIssuedBy(incoming, removalMicros));
     }
 
-    /** @param maxClockLagMicros of the equal write, from its timestamp to its proposal */
-    private static boolean mayHaveEqualWrite(
-            RangeState state, Table table, RecentWrite incoming, long maxClockLagMicros) {
+    private static boolean mayHaveEqualWrite(RangeState state, Table table, RecentWrite incoming) {
         RecentWrites recentWrites = state.getRecentWrites();
         long partitionHash = incoming.partitionHash();
-        return (maxClockLagMicros == Long.MAX_VALUE
-                        && recentWrites.getEvictedWrites().getMaxTimestampMicros(partitionHash)
-                                > incoming.timestampMicros() - ClusterClock.TOLERANCE_MICROS)
+        return recentWrites.getEvictedWrites().getMaxTimestampMicros(partitionHash)
+                        > incoming.timestampMicros() - ClusterClock.TOLERANCE_MICROS
                 || recentWrites.hasWriteWithEqualValues(
                         incoming,
-                        other -> other.valueHash() == incoming.valueHash()
-                                && (other.partitionHash() == partitionHash
+                        other -> (other.partitionHash() == partitionHash
                                         || PartitionHashes.isOfReplacedTable(
                                                 other.partitionHash(), table, partitionHash))
-                                && other.proposalMicros() - other.timestampMicros() <= maxClockLagMicros
                                 && other.rows().stream()
                                         .anyMatch(
                                                 row -> incoming.rows().stream().anyMatch(row::mayShareRowWith)));

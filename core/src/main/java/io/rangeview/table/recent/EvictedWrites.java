@@ -166,7 +166,7 @@ public final class EvictedWrites implements Encodable {
         return ~write.writerId();
     }
 
-    private @Nullable Bounds findBounds(long key, long minTimestampMicros) {
+    @Nullable Bounds findBounds(long key, long minTimestampMicros) {
         return mergeBounds(
                 filterBounds(currentBoundsByWriter.get(key), minTimestampMicros),
                 filterBounds(previousBoundsByWriter.get(key), minTimestampMicros));

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * size with these fields (4 bytes), distance to the previous write of its writer or 0 (4), the same for its partition's bucket (4),
- * value hash (4), partition hash (8), an upper bound of the timestamps of this and all earlier writes of its writer (8)
+ * value hash (4), partition hash (8), an upper bound of the timestamps of this and all earlier writes of its writer (8),
+ * proposal time minus timestamp (8)
  * </pre>
  */
 final class RecentWriteQueue implements Encodable {
@@ -30,7 +31,8 @@ final class RecentWriteQueue implements Encodable {
     private static final int VALUE_HASH_OFFSET = 12;
     private static final int PARTITION_HASH_OFFSET = 16;
     private static final int MAX_TIMESTAMP_OFFSET = 24;
-    private static final int HEADER_BYTES = 32;
+    private static final int LAG_OFFSET = 32;
+    private static final int HEADER_BYTES = 40;
 
     private static final int BUCKET_COUNT = 128;
 
@@ -64,7 +66,8 @@ final class RecentWriteQueue implements Encodable {
         buffer.writeInt(computeLink(address, lastAddressByBucket[bucket]));
         lastAddressByBucket[bucket] = address;
         buffer.writeInt(write.valueHash()).writeLong(write.partitionHash());
-        write.writeTo(buffer.writeLong(Math.max(earlierMicros, write.timestampMicros())));
+        buffer.writeLong(Math.max(earlierMicros, write.timestampMicros()));
+        write.writeTo(buffer.writeLong(write.proposalMicros() - write.timestampMicros()));
         buffer.setInt(toIndex(address) + SIZE_OFFSET, (int) (getEndAddress() - address));
         writeCount++;
     }
@@ -119,6 +122,10 @@ final class RecentWriteQueue implements Encodable {
             }
         }
         return writes.reversed();
+    }
+
+    long getLagMicros(long address) {
+        return getLong(address, LAG_OFFSET);
     }
 
     long getPartitionHash(long address) {

@@ -1,5 +1,6 @@
 package io.rangeview.table.recent;
 
+import io.rangeview.runtime.ClusterClock;
 import static io.rangeview.table.recent.RecentWriteQueue.NO_ADDRESS;
 
 import io.rangeview.codec.ByteReader;
@@ -101,6 +102,17 @@ public final class RecentWrites implements Encodable {
     /** Returns whether a write with the writer and value hash of {@code write} satisfies {@code predicate}. It takes linear time. */
     public boolean hasWriteWithEqualValues(RecentWrite write, Predicate<RecentWrite> predicate) {
         return queue.findFirstAddress(write.writerId(), Long.MIN_VALUE, matchValues(write, predicate)) != NO_ADDRESS;
+    }
+
+    /** Returns whether {@code late} was issued by the cluster time {@code micros}, if its clock lags no more than in its writer's other writes. */
+    public boolean wasIssuedBy(RecentWrite late, long micros) {
+        long maxOffsetMicros = micros - late.timestampMicros();
+        EvictedWrites.Bounds bounds = evictedWrites.findBounds(late.writerId(), Long.MIN_VALUE);
+        // A timestamp from the future is deliberate, and measures no clock.
+        LongPredicate isTimely = address -> queue.getLagMicros(address) <= maxOffsetMicros
+                && queue.getLagMicros(address) >= -ClusterClock.TOLERANCE_MICROS;
+        return (bounds != null && bounds.minOffsetMicros() <= maxOffsetMicros)
+                || queue.findFirstAddress(late.writerId(), Long.MIN_VALUE, isTimely) != NO_ADDRESS;
     }
 
     public List<RecentWrite> listWrites(long partitionHash) {

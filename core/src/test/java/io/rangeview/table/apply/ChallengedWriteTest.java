@@ -136,16 +136,48 @@ final class ChallengedWriteTest {
         assertThat(write(timestamp, SOUTH)).isEqualTo(Answer.APPLIED);
     }
 
-    @Test
-    void firstAttemptShowsTheDelayOfASpeculativeExecutionOnANewConnection() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstAttemptShowsTheDelayOfASpeculativeExecutionOnANewConnection(boolean isEvicted) {
         write(createSessionArrival(WRITER, NOW_MICROS), NORTH);
         write(createSessionArrival(OTHER_WRITER, range.getNowMicros() - SECOND), NORTH);
+        if (isEvicted) {
+            evictWrites();
+        }
         truncateTable();
 
         assertThat(write(createSessionArrival(WRITER, NOW_MICROS + 50_000), NORTH))
                 .isEqualTo(Answer.CHALLENGED);
         assertThat(write(createSessionArrival(OTHER_WRITER, range.getNowMicros() - SECOND), NORTH))
                 .as("answer to the repeated write of a slow clock")
+                .isEqualTo(Answer.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyTimelyWriteOfTheSessionShowsTheDelayOfASpeculativeExecution(boolean isEvicted) {
+        write(createSessionArrival(WRITER, NOW_MICROS), update(2, DEPOT, "timely"));
+        if (isEvicted) {
+            evictWrites();
+        }
+        range.advanceTime(Duration.ofSeconds(1));
+        write(createSessionArrival(WRITER, NOW_MICROS + 1), NORTH);
+        truncateTable();
+
+        assertThat(write(createSessionArrival(WRITER, NOW_MICROS + SECOND / 2), NORTH))
+                .isEqualTo(Answer.CHALLENGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1900, -1, 0, 1, 50, 1000, 1900})
+    void writeAfterTheTruncationOfABusyRangeIsNotChallenged(int clockLagMillis) {
+        long clockLagMicros = clockLagMillis * 1000L;
+        write(createSessionArrival(WRITER, range.getNowMicros() - clockLagMicros), NORTH);
+        evictWrites();
+        write(createSessionArrival(WRITER, NOW_MICROS + 3600 * 48 * SECOND), update(2, DEPOT, "future"));
+        truncateTable();
+
+        assertThat(write(createSessionArrival(WRITER, range.getNowMicros() - clockLagMicros), NORTH))
                 .isEqualTo(Answer.APPLIED);
     }
 
