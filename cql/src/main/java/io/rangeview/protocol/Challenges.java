@@ -1,5 +1,6 @@
 package io.rangeview.protocol;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.WriteType;
 import com.datastax.oss.protocol.internal.request.Batch;
@@ -39,6 +40,7 @@ final class Challenges {
 
     private final LongSupplier nanoClock;
     private final Cache<Key, Challenge> challengesByKey;
+    private final AtomicLong connectionCount = new AtomicLong();
     private volatile long expiryNanos;
 
     /** @param timestampMicros {@link QueryOptions#NO_TIMESTAMP} for the latest challenge of any timestamp */
@@ -83,6 +85,10 @@ final class Challenges {
         return driver == Driver.JAVA || driver == Driver.NODE
                 ? new ReadTimeout(message, consistency, REPLICA_COUNT, REPLICA_COUNT, false)
                 : new WriteTimeout(message, consistency, 0, REPLICA_COUNT, WriteType.BATCH_LOG);
+    }
+
+    long createConnectionId() {
+        return connectionCount.incrementAndGet();
     }
 
     /** Returns false only if no challenge is open, without hashing a request. */

@@ -25,7 +25,7 @@ enum Driver {
     }
 
     DriverTraits getTraits() {
-        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON);
+        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON, this == NODE);
     }
 
     /** Returns whether its default timestamps increase even if its clock steps back. */

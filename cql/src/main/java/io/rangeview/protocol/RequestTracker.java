@@ -38,6 +38,7 @@ final class RequestTracker {
     private final EventExecutor loop;
     private final LongSupplier nanoClock;
     private final ClientClock clientClock = new ClientClock();
+    private final long connectionId;
     private final long connectionMicros;
     private final List<HeldWrite> heldWrites = new ArrayList<>(0);
     private @Nullable Future<?> holdTimer;
@@ -59,6 +60,7 @@ final class RequestTracker {
         this.settledSchema = settledSchema;
         this.loop = loop;
         this.nanoClock = nanoClock;
+        this.connectionId = challenges.createConnectionId();
         this.connectionMicros = database.findClusterTimeMicros().orElse(0);
     }
 
@@ -71,6 +73,9 @@ final class RequestTracker {
     /** Records the arrival of a read, and returns {@code client} with its origin. */
     ClientState startRead(Message request, ClientState client) {
         ClientState arrivalClient = addOrigin(request, client, false);
+        if (client.driverTraits().refreshesFields()) {
+            arrivalClient = confirmResend(request, arrivalClient);
+        }
         releaseWritesIfTimely(request);
         return arrivalClient;
     }
@@ -113,7 +118,7 @@ final class RequestTracker {
         AtomicLong counter = prepareCount;
         long oldCount = counter.get();
         challenges.addChallenge(
-                RequestHashes.hashRequest(client.writerId(), request),
+                hashChallengedRequest(request, client),
                 getTimestampMicros(request),
                 new Challenges.Challenge(
                         client.origin(),
@@ -176,10 +181,11 @@ final class RequestTracker {
         if (origin.attempt() == null || !challenges.mayHaveChallenges()) {
             return client;
         }
-        long requestHash = RequestHashes.hashRequest(client.writerId(), request);
+        long requestHash = hashChallengedRequest(request, client);
         Challenges.Challenge challenge = challenges.removeChallenge(requestHash, getTimestampMicros(request));
         if (challenge == null) {
-            challenge = findChallengeOfOtherTimestamp(requestHash, origin);
+            boolean keepsTimestamp = driver == Driver.NODE && request instanceof StatementRequest;
+            challenge = keepsTimestamp ? null : findChallengeOfOtherTimestamp(requestHash, origin);
         } else if (isEstimated(request)) {
             // The challenge itself has delayed the resend.
             origin = challenge.origin();
@@ -189,7 +195,15 @@ final class RequestTracker {
                 : client.withOrigin(origin.toConfirmed(challenge.clusterMicros(), challenge.schema()));
     }
 
-    /** The Java driver and gocql give the resend a new timestamp. It must not be confused with an equal statement of a backlog. */
+    /** All Python sessions of a host are one writer, and can send equal requests. Each has one connection to a node, on which it answers. */
+    private long hashChallengedRequest(Message request, ClientState client) {
+        return RequestHashes.hashRequest(driver == Driver.PYTHON ? connectionId : client.writerId(), request);
+    }
+
+    /**
+     * The Java driver and gocql give the resend a new timestamp, as the Node driver does for a prepared batch. It must not be
+     * confused with an equal statement of a backlog.
+     */
     private Challenges.@Nullable Challenge findChallengeOfOtherTimestamp(long requestHash, RequestOrigin origin) {
         Challenges.Challenge challenge = challenges.findLatestChallenge(requestHash);
         if (challenge == null || Objects.requireNonNull(origin.attempt()).isMonotonic()) {

@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.query.write.OmittedFieldCheck;
 import static io.rangeview.query.plan.Failures.captureFailure;
 
 import io.rangeview.cluster.ClusterMetadata;
@@ -245,6 +246,9 @@ public final class QueryProcessor {
                             ? generator
                             : createWriteGenerator(options, client),
                     budget);
+            if (preparedId != null) {
+                OmittedFieldCheck.challengeOldFields(plan.getVariables(), options, client);
+            }
             return plan.executeStatement(createExecution(metadata, memory, scope, options, client, attempt));
         });
     }

@@ -1,5 +1,6 @@
 package io.rangeview.protocol;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,9 +73,10 @@ final class RequestTrackerTest {
         }
     }
 
-    @Test
-    void resendIsConfirmedOnceAndKeepsTheOriginOfItsFirstAttempt() {
-        tracker = createTracker(Driver.PYTHON);
+    @ParameterizedTest
+    @CsvSource({"PYTHON, false", "NODE, true"})
+    void resendIsConfirmedOnceAndKeepsTheOriginOfItsFirstAttempt(Driver driver, boolean usesOtherConnection) {
+        tracker = createTracker(driver);
         Batch request = createRequest("text", nowMicros);
         long arrivalMicros = nowMicros;
         ClientState firstClient = exchange(request);
@@ -83,7 +85,9 @@ final class RequestTrackerTest {
         assertThat(isConfirmed(createRequest("other text", arrivalMicros))).isFalse();
         assertThat(isConfirmed(createRequest("text", arrivalMicros + 1))).isFalse();
 
-        tracker = createTracker(Driver.PYTHON);
+        if (usesOtherConnection) {
+            tracker = createTracker(driver);
+        }
         ClientState resendClient = exchange(request);
         RequestOrigin origin = resendClient.origin();
 
@@ -95,6 +99,22 @@ final class RequestTrackerTest {
                 .as("a second challenge")
                 .isNull();
         assertThat(isConfirmed(request)).isFalse();
+    }
+
+    @Test
+    void pythonSessionsWithEqualRequestsEachAnswerTheirOwnChallenge() {
+        Batch request = createRequest("increment", nowMicros);
+        List<RequestTracker> connections =
+                Stream.generate(() -> createTracker(Driver.PYTHON)).limit(3).toList();
+        for (RequestTracker connection : connections) {
+            tracker = connection;
+            assertThat(challenge(request)).as("response to a first attempt").isInstanceOf(WriteTimeout.class);
+        }
+
+        for (RequestTracker connection : connections) {
+            tracker = connection;
+            assertThat(isConfirmed(request)).isTrue();
+        }
     }
 
     @Test

@@ -1,5 +1,11 @@
 package io.rangeview.query;
 
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.rangeview.request.Attempt;
+import io.rangeview.query.api.RequestOrigin;
+import io.rangeview.request.IssueTime;
+import io.rangeview.schema.Schema;
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +86,25 @@ class AlteredMarkerTypeTest {
                 .containsExactly(2);
     }
 
+    /** The Node driver has prepared the statement again, but has discarded the result or had already encoded the request. */
+    @Test
+    void challengesOldFieldsOnceIfTheDriverRefreshesThem() {
+        fixture.executeQuery("ALTER TYPE size ADD height int");
+        fixture.prepareStatement(UPDATE);
+        Attempt attempt = new Attempt(1, 0, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE);
+        RequestOrigin origin = new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, attempt, Schema.EMPTY);
+        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, true, true)).withOrigin(origin);
+
+        assertThatThrownBy(() -> fixture.executePrepared(statement, SIZE)).isInstanceOf(QueryException.Challenge.class);
+        assertThat(fixture.selectValues("SELECT id FROM books")).isEmpty();
+        fixture.executePrepared(statement, Values.encodeFields(Arrays.asList(Values.encodeInt(4), null)));
+        assertThat(fixture.selectValues("SELECT size.width FROM books")).containsExactly(4);
+
+        fixture.client = fixture.client.withOrigin(origin.toConfirmed(0, Schema.EMPTY));
+        fixture.executePrepared(statement, SIZE);
+        assertThat(fixture.selectValues("SELECT size.width FROM books")).containsExactly(5);
+    }
+
     /** The value is never sent, and the request equals that of an application which does not know the field. */
     @Test
     @ExpectedFailure(message = "[the first value of the added field]")
@@ -140,6 +165,6 @@ class AlteredMarkerTypeTest {
     private void useClient(long writerId) {
         fixture.client = new ClientState("library", writerId, null)
                 .withSuperuser("admin")
-                .withDriverTraits(new DriverTraits(true, true));
+                .withDriverTraits(new DriverTraits(true, true, false));
     }
 }

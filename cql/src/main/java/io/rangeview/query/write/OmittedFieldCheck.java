@@ -1,5 +1,10 @@
 package io.rangeview.query.write;
 
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryOptions;
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.request.Attempt;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
 import io.rangeview.query.api.QueryResult;
@@ -30,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reads need no lock: the application cannot have read a field that is written after them.
  */
-final class OmittedFieldCheck {
+public final class OmittedFieldCheck {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
     private record Replacement(StoredCell cell, CellUpdate update, Scope scope, OmittedFields omittedFields) {
@@ -67,6 +72,26 @@ final class OmittedFieldCheck {
     }
 
     private OmittedFieldCheck() {}
+
+    /**
+     * Challenges an {@code EXECUTE} whose values omit a field, if its driver then encodes them again. A resend that still omits the
+     * field has bytes that the application supplied, and passes.
+     *
+     * @param options whose values are valid for {@code variables}
+     */
+    public static void challengeOldFields(List<ColumnSpecification> variables, QueryOptions options, ClientState client) {
+        Attempt attempt = client.origin().attempt();
+        if (!client.driverTraits().refreshesFields() || attempt == null || attempt.isConfirmed() || options.valueNames() != null) {
+            return;
+        }
+        OmittedFields omittedFields = new OmittedFields();
+        for (int index = 0; index < variables.size(); index++) {
+            omittedFields.addValue(variables.get(index).type(), options.values().get(index));
+        }
+        if (!omittedFields.isEmpty()) {
+            throw new QueryException.Challenge("a bound value omits a field of its type; prepare the statement again");
+        }
+    }
 
     /** Calls {@code sender} unless one of {@code writes}, whose scopes are given by index, would erase an omitted field. */
     static CompletableFuture<QueryResult> checkAndSend(

@@ -24,14 +24,17 @@ final class OmittedFields {
         switch (term) {
             case Term.NullDefault wrapper -> addTerm(wrapper.term(), scope);
             case Term.Compound compound -> compound.parts().forEach(part -> addTerm(part, scope));
-            case Term.Variable variable ->
-                visitUserValues(variable.type(), variable.evaluate(scope), (type, fields) -> {
-                    if (fields.size() < type.fieldNames().size()) {
-                        encodedCountsByType.merge(type.name(), fields.size(), Math::min);
-                    }
-                });
+            case Term.Variable variable -> addValue(variable.type(), variable.evaluate(scope));
             default -> {}
         }
+    }
+
+    void addValue(CqlType valueType, byte @Nullable [] value) {
+        visitUserValues(valueType, value, (type, fields) -> {
+            if (fields.size() < type.fieldNames().size()) {
+                encodedCountsByType.merge(type.name(), fields.size(), Math::min);
+            }
+        });
     }
 
     boolean isEmpty() {
