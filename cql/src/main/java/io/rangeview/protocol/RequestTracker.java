@@ -1,9 +1,6 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
-import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
-import com.datastax.oss.protocol.internal.ProtocolConstants.WriteType;
-import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
@@ -17,9 +14,7 @@ import io.rangeview.request.Attempt;
 import io.rangeview.request.IssueTime;
 import io.rangeview.runtime.ClusterClock;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Future;
@@ -46,7 +41,6 @@ final class RequestTracker {
     private final long connectionId;
     private final long connectionMicros;
     private final List<HeldWrite> heldWrites = new ArrayList<>(0);
-    private final Map<Long, Integer> untimedChallengeCounts = new HashMap<>();
     private @Nullable Future<?> holdTimer;
     private Driver driver = Driver.OTHER;
 
@@ -91,10 +85,6 @@ final class RequestTracker {
         if (request instanceof Prepare) {
             prepareCount.incrementAndGet();
         }
-        if (isUntimedPythonWrite(request)) {
-            action.accept(startUntimedWrite(request, client));
-            return;
-        }
         if (isEstimated(request) && clientClock.mayHaveStepped(getTimestampMicros(request), getMonotonicMicros())) {
             heldWrites.add(new HeldWrite(request, client, action));
             if (holdTimer == null) {
@@ -105,23 +95,6 @@ final class RequestTracker {
         ClientState arrivalClient = confirmResend(request, addOrigin(request, client, false));
         releaseWritesIfTimely(request);
         action.accept(arrivalClient);
-    }
-
-    private boolean isUntimedPythonWrite(Message request) {
-        return driver == Driver.PYTHON
-                && !(request instanceof Prepare)
-                && getTimestampMicros(request) == QueryOptions.NO_TIMESTAMP;
-    }
-
-    /** The answer to a challenge gets no request hash, so its range applies it as a new write. */
-    private ClientState startUntimedWrite(Message request, ClientState client) {
-        long requestHash = RequestHashes.hashRequest(0, request);
-        boolean mayBeAnswer = StatementDispatcher.getConsistency(request) == ConsistencyLevel.THREE;
-        if (mayBeAnswer && untimedChallengeCounts.containsKey(requestHash)) {
-            untimedChallengeCounts.computeIfPresent(requestHash, (_, count) -> count == 1 ? null : count - 1);
-            return client;
-        }
-        return client.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, requestHash, connectionMicros));
     }
 
     void finishRequest(Message request) {
@@ -138,12 +111,6 @@ final class RequestTracker {
     @Nullable
     Message startChallenge(Message request, ClientState client, QueryException.Challenge cause) {
         Attempt attempt = client.origin().attempt();
-        if (isUntimedPythonWrite(request)) {
-            untimedChallengeCounts.merge(client.origin().requestHash(), 1, Integer::sum);
-            // The driver's retry takes its consistency level from the error.
-            return new WriteTimeout(
-                    String.valueOf(cause.getMessage()), ConsistencyLevel.THREE, 0, 2, WriteType.BATCH_LOG);
-        }
         if (attempt == null || attempt.isConfirmed()) {
             return null;
         }

@@ -35,11 +35,6 @@ public record ResendCheck(RangeState state) {
         }
         RecentHashes hashes = state.getSessions().getAppliedHashes();
         Attempt attempt = timestamp.attempt();
-        if (attempt == null
-                && timestamp.source() != WriteTimestamp.Source.DRIVER
-                && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_5)) {
-            return hashes.containsHash(id.resendHash());
-        }
         if (attempt != null && attempt.confirmation() == Attempt.Confirmation.AWAITED) {
             return isBeingApplied(id) || hashes.containsHashWithHost(id.resendHash());
         }
@@ -99,11 +94,7 @@ public record ResendCheck(RangeState state) {
 
     /** A speculative execution answers a challenge even after its request has finished, but shows its delay. */
     private boolean mayBeFirstAttempt(WriteId id, WriteTimestamp timestamp) {
-        if (timestamp.attempt() == null) {
-            return timestamp.source() != WriteTimestamp.Source.DRIVER
-                    && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_5);
-        }
-        if (timestamp.issueTime().isDelayed() || mayBeForgotten(timestamp)) {
+        if (timestamp.attempt() == null || timestamp.issueTime().isDelayed() || mayBeForgotten(timestamp)) {
             return false;
         }
         RecentHashes hashes = state.getSessions().getAppliedHashes();

@@ -106,9 +106,6 @@ public final class OmittedFieldCheck {
         for (int index = 0; index < writes.size(); index++) {
             collectReplacements(writes.get(index), scopes.apply(index), execution.schemaVersion(), replacements);
         }
-        if (!replacements.isEmpty()) {
-            throw createInvalid("a bound value omits a field of its type. Prepare the statement again in a new session");
-        }
         CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
         for (List<Replacement> window : replacements.stream()
                 .gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT))

@@ -55,15 +55,6 @@ record ResendGuard(
             return sender.apply(writes);
         }
         List<PartitionWrite> hashedWrites = addResendHashes(writes);
-        if (execution.client().origin().attempt() == null && writes.size() == 1) {
-            hasJustLostPeer();
-            return sender.apply(hashedWrites)
-                    .exceptionallyCompose(failure ->
-                            RequestException.hasCode(Failures.getCause(failure), RequestException.Code.UNCONFIRMED_ATTEMPT)
-                                            && !hasJustLostPeer()
-                                    ? sender.apply(writes)
-                                    : CompletableFuture.failedFuture(failure));
-        }
         PartitionWrite claim = findClaimOfGeneratedKey(hashedWrites);
         if (statements.stream().anyMatch(CompiledWrite::hasIncrements)) {
             return sendIncrements(writes, claim, sender);
@@ -98,18 +89,6 @@ record ResendGuard(
                 RequestException.hasCode(Failures.getCause(failure), RequestException.Code.EARLIER_ATTEMPT)
                         ? RequestException.createChallenge("it may be the resend of an applied increment")
                         : failure));
-    }
-
-    private static volatile long lastConnectedNanos;
-
-    private boolean hasJustLostPeer() {
-        if (execution.database().getMetadata().members().stream()
-                .allMatch(member -> member.getId() == execution.database().getLocalNodeId()
-                        || execution.database().isReachable(member.getId()))) {
-            lastConnectedNanos = System.nanoTime();
-            return false;
-        }
-        return System.nanoTime() - lastConnectedNanos < 2_000_000_000L;
     }
 
     private List<PartitionWrite> addResendHashes(List<PartitionWrite> writes) {
