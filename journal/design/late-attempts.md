@@ -33,6 +33,7 @@ The earlier arguments assumed one delivery. But a driver resends only a request 
 | `WriteTimeout` of type `BATCH_LOG` | Only if idempotent | Once, on the same node | Chosen for Python and unknown drivers |
 
 The resend reaches the same node, so the challenge lives in that node's memory (`Challenges`), and the ranges keep none.
+A challenge to Python belongs to its connection, because all sessions of a host are one writer. While they shared it, 554 of 800 equal increments from eight sessions with equal timestamps timed out; now none does.
 
 Python's single retry is a second signal. A resend after a broken connection has used it, so only a first attempt answers. That separates
 a slower clock at one address, or an equal statement in the same microsecond, from a resend. Python's speculative executions do answer after their request has finished. So a write
@@ -87,7 +88,7 @@ The generator's id is the writer, because two processes can be given one `CLIENT
 
 ## Still open
 
-- A speculative execution with a new timestamp, from the last 2 s before a truncation, is not challenged if neither its connection nor its first attempt shows the delay. For this case and the next, see the [arguments](indistinguishable-histories.md).
+- A speculative execution with a new timestamp, from the last 2 s before a truncation, is not challenged if neither its connection nor any recent write of its session in that range shows the delay. For this case and the next, see the [arguments](indistinguishable-histories.md).
 - Two late attempts of a text statement with one timestamp look like a challenge and its answer, if the second reaches the node after the first was answered.
 - The conditions among evicted writes are known only for the whole range. So a declared retry that meets its client's later value after 2,048 other rows is `Invalid` if any of those had a condition.
 

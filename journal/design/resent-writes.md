@@ -67,3 +67,19 @@ so the node can choose an unusual one. We had believed that no error makes a dri
 **It was not kept.** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
 Challenging only after the earlier connection has closed would miss a connection that has broken only at the client's end, and still refuse a script that runs twice.
 The two applications differ only in how they react to an error, and one of them shows every error to its caller.
+
+### A second attempt: only after the loss of a node
+
+The range reported only a hash that it still held. The coordinator passed the challenge on only within 2 s of losing a peer, and otherwise repeated the write without its hash.
+The commit "Prototype refusals of omitted fields and of untimed resends" has the code. On three local nodes of a busy machine, with three runs for each SIGKILL row:
+
+| | Without it | With it |
+| --- | --- | --- |
+| No fault, `FallthroughRetryPolicy`: failures of 300 identical and 5,000 distinct writes | 0 | 0 |
+| The rate of the identical ones, which take two commits | 190/s | 94/s |
+| A connection to a live node breaks under 300 writes: rows | 600 | **600** |
+| SIGKILL under 5,500 to 9,300 distinct writes: duplicates | 0, 0, 1 | 0, 0, 0 |
+| Their failures | 0, 0, 0 | 1, 18, 23 |
+| SIGKILL under 200 to 430 identical writes with `FallthroughRetryPolicy`: failures | 1, 1, 1 | **63, 81, 106** |
+
+**It was not kept either.** It fails applications that never resend, and leaves the duplicates of a broken connection. A narrower rule would fail fewer, but not none: the survivors cannot know whether the dead node had sent its answer.

@@ -29,11 +29,29 @@ With the Python driver and one node, after `ALTER TYPE ADD`:
 | Option | 200 cycles of read, change and write, on values with the new field | 2,000 writes of an application that never uses the field |
 | --- | --- | --- |
 | Release 0.3.0 | 200 fields erased | None fails |
-| Refuse every short value (not run: each of these writes is short) | All refused | All refused, so each `ALTER TYPE ADD` stops every running application |
+| Refuse every short value (inferred; [measured below](#the-first-value-of-a-field)) | All refused | All refused, so each `ALTER TYPE ADD` stops every running application |
 | **Read the replaced value, and refuse if it has an omitted field** | None erased, 200 refused | None fails. The read is within the noise of 0.6 to 0.8 ms a write |
 | Not built: copy the stored field into the new value | Right | Wrong once another client writes the field: a new address would keep the old floor |
 
-`OmittedFieldCheck` ends the loss of stored data. The first value of the field in a cell is still dropped by the driver: that request and the stored row equal those of the last column.
+`OmittedFieldCheck` ends the loss of stored data.
+
+## The first value of a field
+
+That request and the stored row equal those of the last column. Each figure is one run on three local nodes.
+
+**Node statements: fixed.** Driver 4.10 encodes an `EXECUTE` again after `Unprepared`, with the new metadata. So a short value now gets a [challenge](../../design/late-attempts.md).
+A plain `Unprepared` would loop forever for an application that binds a `Buffer`; the equal resend passes. After `ALTER TYPE ADD` and a restart of all nodes, 640 of 640 writes lost the field before, and none does now. None fails.
+A batch keeps the metadata of its first attempt, and a request without a driver timestamp cannot be challenged.
+
+**Python: three failed attempts.** Driver 3.25 binds `(5,)` and `(5, 6)` to equal bytes, and never replaces a statement's marker types.
+The commit "Prototype refusals of omitted fields and of untimed resends" has the code and the script. The last two rows ran only the driver's encoder.
+
+| Option | An application that sets the field | One that does not know it |
+| --- | --- | --- |
+| Apply a short value (kept) | 200 of 200 fields lost | 0 of 200 refused |
+| Refuse it | 200 refused, none lost | **200 of 200 refused** |
+| State a spare field in the marker's type | A tuple sends it | **`IndexError` for a tuple, `AttributeError` for an object** |
+| State the marker as a tuple | A tuple gets `ValueError` | A tuple passes; **`TypeError` for an object** |
 
 ## Test
 

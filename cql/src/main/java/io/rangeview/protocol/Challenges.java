@@ -1,6 +1,5 @@
 package io.rangeview.protocol;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.WriteType;
 import com.datastax.oss.protocol.internal.request.Batch;
@@ -13,6 +12,7 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.schema.Schema;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.query.write.OmittedFieldCheck;
 import static io.rangeview.query.plan.Failures.captureFailure;
 
 import io.rangeview.cluster.ClusterMetadata;
@@ -35,6 +34,7 @@ import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.ValueGenerator;
 import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.ChunkStaging;
+import io.rangeview.query.write.OmittedFieldCheck;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;

@@ -1,13 +1,8 @@
 package io.rangeview.query;
 
-import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.rangeview.request.Attempt;
-import io.rangeview.query.api.RequestOrigin;
-import io.rangeview.request.IssueTime;
-import io.rangeview.schema.Schema;
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.DriverTraits;
@@ -15,8 +10,13 @@ import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.query.api.RequestOrigin;
+import io.rangeview.request.Attempt;
+import io.rangeview.request.IssueTime;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Values;
 import io.rangeview.testing.ExpectedFailure;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,9 @@ class AlteredMarkerTypeTest {
         fixture.prepareStatement(UPDATE);
         Attempt attempt = new Attempt(1, 0, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE);
         RequestOrigin origin = new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, attempt, Schema.EMPTY);
-        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, true, true)).withOrigin(origin);
+        fixture.client = fixture.client
+                .withDriverTraits(new DriverTraits(true, true, true))
+                .withOrigin(origin);
 
         assertThatThrownBy(() -> fixture.executePrepared(statement, SIZE)).isInstanceOf(QueryException.Challenge.class);
         assertThat(fixture.selectValues("SELECT id FROM books")).isEmpty();

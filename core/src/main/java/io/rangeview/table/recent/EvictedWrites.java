@@ -166,7 +166,8 @@ public final class EvictedWrites implements Encodable {
         return ~write.writerId();
     }
 
-    @Nullable Bounds findBounds(long key, long minTimestampMicros) {
+    @Nullable
+    Bounds findBounds(long key, long minTimestampMicros) {
         return mergeBounds(
                 filterBounds(currentBoundsByWriter.get(key), minTimestampMicros),
                 filterBounds(previousBoundsByWriter.get(key), minTimestampMicros));

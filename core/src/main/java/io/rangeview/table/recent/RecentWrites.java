@@ -1,11 +1,11 @@
 package io.rangeview.table.recent;
 
-import io.rangeview.runtime.ClusterClock;
 import static io.rangeview.table.recent.RecentWriteQueue.NO_ADDRESS;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.table.changelog.RecentWrite;
 import java.util.ArrayDeque;
 import java.util.Collection;

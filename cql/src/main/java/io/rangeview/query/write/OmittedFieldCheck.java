@@ -1,17 +1,17 @@
 package io.rangeview.query.write;
 
-import io.rangeview.query.api.ColumnSpecification;
-import io.rangeview.query.api.QueryOptions;
-import io.rangeview.query.api.ClientState;
-import io.rangeview.query.api.QueryException;
-import io.rangeview.request.Attempt;
 import static io.rangeview.query.api.QueryException.createInvalid;
 
+import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
 import io.rangeview.query.term.ValuePart;
+import io.rangeview.request.Attempt;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.CollectionType;
@@ -79,9 +79,13 @@ public final class OmittedFieldCheck {
      *
      * @param options whose values are valid for {@code variables}
      */
-    public static void challengeOldFields(List<ColumnSpecification> variables, QueryOptions options, ClientState client) {
+    public static void challengeOldFields(
+            List<ColumnSpecification> variables, QueryOptions options, ClientState client) {
         Attempt attempt = client.origin().attempt();
-        if (!client.driverTraits().refreshesFields() || attempt == null || attempt.isConfirmed() || options.valueNames() != null) {
+        if (!client.driverTraits().refreshesFields()
+                || attempt == null
+                || attempt.isConfirmed()
+                || options.valueNames() != null) {
             return;
         }
         OmittedFields omittedFields = new OmittedFields();
