@@ -11,6 +11,7 @@ import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.console.Poller;
 import io.rangeview.cluster.ReplicaLayout;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -115,10 +116,17 @@ public final class ReplicationCommand extends BaseCommand {
         if (isWaitSkipped || !replication.getLayout().equals(layout) || replication.unfinishedRangeCount() == 0) {
             return Optional.empty();
         }
+        return Optional.of(replication.unfinishedRangeCount() + " of " + status.ranges().size() + " ranges remain" + describeStall(status, layout));
+    }
+
+    private static String describeStall(ClusterStatus status, ReplicaLayout layout) {
+        List<String> downAddresses = status.nodes().stream().filter(node -> !node.live()).map(ClusterStatus.NodeSummary::address).toList();
+        if (status.nodes().size() - downAddresses.size() < layout.getMinNodeCount()) {
+            return "; they need " + layout.getMinNodeCount() + " live nodes, so start " + String.join(", ", downAddresses)
+                    + ", add a node, or change to --replicas 3 --witnesses 0";
+        }
         boolean isMoving =
                 status.ranges().stream().anyMatch(range -> !range.moveTarget().isEmpty());
-        return Optional.of(
-                replication.unfinishedRangeCount() + " of " + status.ranges().size() + " ranges remain"
-                        + (isMoving ? "" : "; none is moving, so a node may be down or lack disk space"));
+        return isMoving ? "" : "; none is moving, so a node may be down or lack disk space";
     }
 }

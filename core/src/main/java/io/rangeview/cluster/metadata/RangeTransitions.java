@@ -1,5 +1,6 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
 import io.rangeview.cluster.InternalCommand.CancelMove;
@@ -34,12 +35,19 @@ record RangeTransitions(MetadataDraft draft) {
     }
 
     CommandResult setReplicaLayout(ReplicaLayout layout) {
-        int activeCount = draft.getMetadata().countActiveMembers();
+        CommandResult result = checkMemberCount(draft.getMetadata(), layout);
+        if (result.isAccepted()) {
+            draft.replicaLayout = layout;
+        }
+        return result;
+    }
+
+    static CommandResult checkMemberCount(ClusterMetadata metadata, ReplicaLayout layout) {
+        int activeCount = metadata.countActiveMembers();
         if (activeCount < layout.getMinNodeCount()) {
             return CommandResult.createRefusal(layout.describeCounts() + " need at least " + layout.getMinNodeCount()
                     + " nodes, and the cluster has " + activeCount + "; add nodes first");
         }
-        draft.replicaLayout = layout;
         return CommandResult.ACCEPTED;
     }
 

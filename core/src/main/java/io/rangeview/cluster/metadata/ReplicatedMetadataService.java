@@ -185,8 +185,17 @@ public final class ReplicatedMetadataService implements MetadataService {
 
     @Override
     public CompletableFuture<CommandResult> submit(MetadataCommand command) {
+        if (LayoutChange.findLayout(command).isPresent()) {
+            return readLatest().thenComposeAsync(_ -> startLayoutChange(command), runtime.loop());
+        }
         CompletableFuture<CommandResult> future = new CompletableFuture<>();
         runtime.loop().execute(() -> forwarder.submitCommand(command, future));
+        return future;
+    }
+
+    private CompletableFuture<CommandResult> startLayoutChange(MetadataCommand command) {
+        CompletableFuture<CommandResult> future = new CompletableFuture<>();
+        new LayoutChange(runtime, channel, forwarder, command, future).pollMembers(this::getMetadata);
         return future;
     }
 
