@@ -290,6 +290,8 @@ public final class RangeMember implements StateMachine {
     void handleTick() {
         if (replica != null) {
             replica.handleTick();
+        } else if (receiver != null) {
+            receiver.pinChangeLogsIfDue();
         }
         if (replica != null && isSuspect) {
             reviewSuspectReplica(replica);
@@ -396,12 +398,15 @@ public final class RangeMember implements StateMachine {
     private void announceApplyFailure(AppliedPosition position) {
         long failedIndex = applyFailures.getFailedIndex(getNodeId());
         if (failedIndex > position.index()) {
-            var report =
-                    ChainReport.createIndexReport(ChainReport.Kind.APPLY_FAILURE, keyspace.range(), epoch, failedIndex);
-            getReplicaIds().stream()
-                    .filter(nodeId -> nodeId != getNodeId())
-                    .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
+            broadcastIndex(ChainReport.Kind.APPLY_FAILURE, failedIndex);
         }
+    }
+
+    void broadcastIndex(ChainReport.Kind kind, long index) {
+        var report = ChainReport.createIndexReport(kind, keyspace.range(), epoch, index);
+        getReplicaIds().stream()
+                .filter(nodeId -> nodeId != getNodeId())
+                .forEach(nodeId -> environment.transport().send(nodeId, Channel.CHAIN, report));
     }
 
     private void startSelfCheck(AppliedPosition position) {

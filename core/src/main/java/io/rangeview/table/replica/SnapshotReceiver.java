@@ -12,6 +12,7 @@ import io.rangeview.storage.FileList;
 import io.rangeview.storage.RangeStore;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.table.snapshot.SnapshotBase;
 import io.rangeview.table.snapshot.SnapshotChunk;
@@ -55,6 +56,11 @@ final class SnapshotReceiver {
     /** The check of copied files reads what was just written, and uses neither the network nor the write buffer. */
     private static final int CHECKED_BYTES_PER_COST_BYTE = 4;
 
+    /** A pin lasts for minutes, so a restore that ends sooner than this sends none. */
+    private static final long FIRST_PIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long PIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ReplicaEnvironment environment;
     private final RangeStore store;
     private final RangeMember member;
@@ -72,6 +78,11 @@ final class SnapshotReceiver {
 
     private Stage stage = Stage.IDLE;
     private long minIndex;
+
+    /** At most the index of the latest requested snapshot. Before that, the index of the intact rows, or 0. */
+    private long pinnedIndex;
+
+    private long nextPinNanos;
     private int nextSlot;
     private boolean hasReceivedChunk;
     private boolean isAwaitingSpace;
@@ -121,6 +132,8 @@ final class SnapshotReceiver {
         this.isDrifted = isDrifted;
         this.isSourceCheckRequired = isDrifted;
         this.minIndex = Math.max(1, position.index());
+        this.pinnedIndex = intactBase == null ? 0 : intactBase.index();
+        this.nextPinNanos = environment.runtime().getNowNanos() + FIRST_PIN_DELAY_NANOS;
         this.nextSlot = findNearestSlot(environment
                 .runtime()
                 .random()
@@ -164,6 +177,18 @@ final class SnapshotReceiver {
                 && environment.runtime().getNowNanos() - firstFailureNanos >= timeoutNanos;
     }
 
+    /**
+     * Has the other replicas keep their change logs after the snapshot. A copy that outlasts the Raft log is then followed by a shorter one,
+     * of the changed rows. Otherwise each would have all rows, and take as long as the one before.
+     */
+    void pinChangeLogsIfDue() {
+        long nowNanos = environment.runtime().getNowNanos();
+        if ((isTransferring() || firstFailureNanos == null) && pinnedIndex > 0 && nowNanos - nextPinNanos >= 0) {
+            nextPinNanos = nowNanos + PIN_INTERVAL_NANOS;
+            member.broadcastIndex(ChainReport.Kind.PIN, pinnedIndex);
+        }
+    }
+
     void startTransfer(TransferEndpoint endpoint) {
         long sourceId = findNextSource();
         if (sourceId == ShardRuntime.NO_NODE) {
@@ -191,6 +216,7 @@ final class SnapshotReceiver {
             isAwaitingSpace = false;
             SnapshotBase base = held.progress().orElse(intactBase);
             requireIndex(base == null ? 0 : base.highWaterMark());
+            pinnedIndex = minIndex;
             var request = new SnapshotRequest(
                     member.getKeyspace().range(),
                     marker.epoch(),
@@ -322,6 +348,12 @@ final class SnapshotReceiver {
                             member.getKeyspace().range());
                     environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
                     member.requestViewRebuild();
+                }
+                if (intactBase != null && mode == SnapshotChunk.Mode.FULL) {
+                    LOGGER.info(
+                            "Range {}: the snapshot had all rows, because its source's change log does not continue index {}",
+                            member.getKeyspace().range(),
+                            intactBase.index());
                 }
                 member.handleSnapshotStored(state, mode == SnapshotChunk.Mode.DAMAGED);
             } else {
