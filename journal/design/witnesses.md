@@ -35,6 +35,7 @@ To let a returning replica win then would undo conditional writes that were ackn
   The range now waits for a returning replica or `recover-range --keep`. Treating a trimmed change log as a failed audit there too stalled 2 of 32 seeds of `witness_drift` and `witness_mixed`,
   in which both other replicas needed a snapshot.
 - **A survivor whose change log no longer reached its last match refused all reads.** It remembers its last unmerged write since it opened, which proves the same unless it has restarted since that match.
+  So trimming also audits the unmatched entries that it deletes, and stores how far they passed in the same write (`MERGED_INDEX`). A field in the checkpoint was not built: replicas copy that record, and it would need a new format.
 
 ## Results
 

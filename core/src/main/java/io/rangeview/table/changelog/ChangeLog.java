@@ -64,12 +64,12 @@ public final class ChangeLog {
     }
 
     /**
-     * Returns a deletion of the oldest records that end before {@code keptIndex} and either start before {@code cutoffByteOffset}, or are
-     * older than {@code cutoffTimeMicros} and end at {@code verifiedIndex} at the latest. It is empty if there are none.
+     * Returns the last index of the oldest records that end before {@code keptIndex} and either start before {@code cutoffByteOffset}, or are
+     * older than {@code cutoffTimeMicros} and end at {@code verifiedIndex} at the latest. It is 0 if there are none.
      *
      * @param verifiedIndex the last index that a majority has confirmed. An audit needs the later records, however old they are
      */
-    public WriteSet planTrim(long keptIndex, long verifiedIndex, long cutoffTimeMicros, long cutoffByteOffset) {
+    public long findTrimIndex(long keptIndex, long verifiedIndex, long cutoffTimeMicros, long cutoffByteOffset) {
         long lastTrimmedIndex = 0;
         try (StoreIterator iterator = openIterator(0, false)) {
             for (int count = 0; count < MAX_TRIMMED_RECORDS && iterator.next(); count++) {
@@ -83,6 +83,11 @@ public final class ChangeLog {
                 lastTrimmedIndex = record.getLastIndex();
             }
         }
+        return lastTrimmedIndex;
+    }
+
+    /** Returns a deletion of the records up to {@code lastTrimmedIndex}. */
+    public WriteSet planTrim(long lastTrimmedIndex) {
         WriteSet writes = new WriteSet();
         if (lastTrimmedIndex > 0) {
             writes.deleteRange(

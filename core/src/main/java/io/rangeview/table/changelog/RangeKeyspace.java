@@ -37,7 +37,9 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         /** An index at which the delta chain has matched another voter's. */
         VERIFIED_INDEX,
         /** Present from the detection of drift until the metadata has applied its report. A snapshot keeps it. */
-        PENDING_DRIFT_REPORT
+        PENDING_DRIFT_REPORT,
+        /** With witnesses: up to this index, the replica has merged every write after the verified index into its rows. */
+        MERGED_INDEX
     }
 
     public RangeBounds getBounds() {

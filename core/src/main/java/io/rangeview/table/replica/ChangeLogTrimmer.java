@@ -2,6 +2,7 @@ package io.rangeview.table.replica;
 
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import java.time.Duration;
@@ -43,15 +44,20 @@ final class ChangeLogTrimmer {
         long keptIndex = Math.min(extent.checkpointIndex(), keepsPinnedRecords ? getPinnedIndex() : Long.MAX_VALUE);
         long cutoffTimeMicros = runtime.clusterClock().getTimeMicros() - TimeUnit.MICROSECONDS.convert(retention);
         ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
+        boolean hasWitnesses = !replica.getRaftGroup().getMembership().witnesses().isEmpty();
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();
         runtime.backgroundWorkers()
                 .submit(
                         () -> {
                             long verifiedIndex = VerifiedIndexes.loadIndex(replica.getStore(), replica.getKeyspace());
-                            replica.getStore()
-                                    .write(changeLog.planTrim(
-                                            keptIndex, verifiedIndex, cutoffTimeMicros, extent.byteCount() - maxBytes));
+                            long trimIndex = changeLog.findTrimIndex(
+                                    keptIndex, verifiedIndex, cutoffTimeMicros, extent.byteCount() - maxBytes);
+                            WriteSet writes = changeLog.planTrim(trimIndex);
+                            if (hasWitnesses && trimIndex > verifiedIndex) {
+                                MissedUpdates.auditBeforeTrim(replica, changeLog, trimIndex, writes);
+                            }
+                            replica.getStore().write(writes);
                             try (StoreIterator records = changeLog.openIterator(0, false)) {
                                 return records.next()
                                         ? extent.byteCount()

@@ -1,6 +1,9 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
@@ -15,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +94,18 @@ final class MissedUpdates {
                 changeLog,
                 workers,
                 MissedUpdates::isUnmergedCandidate,
+                VerifiedIndexes::loadMergedIndex,
                 indexes -> callback.accept(
                         indexes == null && hasMergedAllUnverifiedWrites(replica) ? List.of() : indexes));
+    }
+
+    /** Adds to {@code writes} that a sole survivor's audit may skip the entries up to {@code trimIndex}, if they would pass it. It blocks on the disk. */
+    static void auditBeforeTrim(BaseReplica replica, ChangeLog changeLog, long trimIndex, WriteSet writes) {
+        long mergedIndex = VerifiedIndexes.loadMergedIndex(replica.getStore(), replica.getKeyspace());
+        CandidateList candidates = listCandidates(changeLog, MissedUpdates::isUnmergedCandidate, mergedIndex, trimIndex);
+        if (trimIndex > mergedIndex && candidates.isComplete() && candidates.indexes().isEmpty()) {
+            VerifiedIndexes.writeMergedIndex(replica.getKeyspace(), trimIndex, writes);
+        }
     }
 
     private static boolean hasMergedAllUnverifiedWrites(BaseReplica replica) {
@@ -103,7 +117,7 @@ final class MissedUpdates {
     /** Passes null to {@code callback} if those entries are trimmed or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */
     static void listUnverifiedCandidates(
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
-        listUnverifiedEntries(replica, changeLog, workers, MissedUpdates::isCandidate, callback);
+        listUnverifiedEntries(replica, changeLog, workers, MissedUpdates::isCandidate, VerifiedIndexes::loadIndex, callback);
     }
 
     private static void listUnverifiedEntries(
@@ -111,26 +125,27 @@ final class MissedUpdates {
             ChangeLog changeLog,
             WorkerPool workers,
             Predicate<EntryChanges> filter,
+            ToLongBiFunction<StoreReader, RangeKeyspace> startLoader,
             Consumer<@Nullable List<Long>> callback) {
         long majorityIndex = replica.getDriftDetector().getMajorityIndex();
         workers.submit(
-                () -> CheckedRead.run(() -> listCandidatesAfter(
+                () -> CheckedRead.run(() -> listCandidates(
                         changeLog,
                         filter,
-                        Math.max(majorityIndex, VerifiedIndexes.loadIndex(replica.getStore(), replica.getKeyspace())))),
+                        Math.max(majorityIndex, startLoader.applyAsLong(replica.getStore(), replica.getKeyspace())), Long.MAX_VALUE)),
                 read -> {
                     CandidateList candidates = read.value();
                     callback.accept(candidates != null && candidates.isComplete() ? candidates.indexes() : null);
                 });
     }
 
-    private static CandidateList listCandidatesAfter(ChangeLog changeLog, Predicate<EntryChanges> filter, long index) {
+    private static CandidateList listCandidates(ChangeLog changeLog, Predicate<EntryChanges> filter, long afterIndex, long lastIndex) {
         List<Long> indexes = new ArrayList<>();
-        boolean isUntrimmed = changeLog.visitEntries(index, (entryIndex, changes) -> {
+        boolean isUntrimmed = changeLog.visitEntries(afterIndex, (entryIndex, changes) -> {
             if (filter.test(changes)) {
                 indexes.add(entryIndex);
             }
-            return indexes.size() <= MAX_LISTED_CANDIDATES;
+            return entryIndex < lastIndex && indexes.size() <= MAX_LISTED_CANDIDATES;
         });
         return new CandidateList(indexes, isUntrimmed && indexes.size() <= MAX_LISTED_CANDIDATES);
     }

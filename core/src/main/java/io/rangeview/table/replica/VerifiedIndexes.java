@@ -8,6 +8,7 @@ import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.changelog.RangeKeyspace.StateRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,8 +27,16 @@ final class VerifiedIndexes {
 
     /** Returns 0 if no index is stored. It blocks on the disk. */
     static long loadIndex(StoreReader store, RangeKeyspace keyspace) {
-        byte[] record = store.get(Family.STATE, getKey(keyspace));
-        return record == null ? 0 : new ByteReader(record).readVarLong();
+        return loadIndex(store, keyspace.getStateKey(StateRecord.VERIFIED_INDEX));
+    }
+
+    /** Returns the index after which the audit of a sole survivor starts. It blocks on the disk. */
+    static long loadMergedIndex(StoreReader store, RangeKeyspace keyspace) {
+        return Math.max(loadIndex(store, keyspace), loadIndex(store, keyspace.getStateKey(StateRecord.MERGED_INDEX)));
+    }
+
+    static void writeMergedIndex(RangeKeyspace keyspace, long index, WriteSet writes) {
+        writeIndex(keyspace.getStateKey(StateRecord.MERGED_INDEX), index, writes);
     }
 
     /** Needs no flush: a crash rewinds the indexes together with the rows. */
@@ -39,10 +48,7 @@ final class VerifiedIndexes {
             long index = replica.getDriftDetector().getMajorityIndex();
             indexes.put(replica, index);
             if (index > storedIndexes.getOrDefault(replica, 0L)) {
-                writes.put(
-                        Family.STATE,
-                        getKey(replica.getKeyspace()),
-                        new ByteWriter().writeVarLong(index).toByteArray());
+                writeIndex(replica.getKeyspace().getStateKey(StateRecord.VERIFIED_INDEX), index, writes);
                 barriers.add(replica.getMember().getBarrier());
             }
         }
@@ -53,7 +59,12 @@ final class VerifiedIndexes {
         }
     }
 
-    private static byte[] getKey(RangeKeyspace keyspace) {
-        return keyspace.getStateKey(RangeKeyspace.StateRecord.VERIFIED_INDEX);
+    private static long loadIndex(StoreReader store, byte[] key) {
+        byte[] record = store.get(Family.STATE, key);
+        return record == null ? 0 : new ByteReader(record).readVarLong();
+    }
+
+    private static void writeIndex(byte[] key, long index, WriteSet writes) {
+        writes.put(Family.STATE, key, new ByteWriter().writeVarLong(index).toByteArray());
     }
 }

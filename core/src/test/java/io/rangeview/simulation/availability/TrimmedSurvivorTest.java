@@ -16,7 +16,6 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -91,7 +90,6 @@ final class TrimmedSurvivorTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed view reads]")
     void servesViewReadsAfterARestart() {
         writeBeyondChangeLogSize();
         restartSurvivor();

@@ -76,8 +76,8 @@ final class DeletedSpansTest {
         countScannedRecords(false);
         range.write(WriteTimestamp.NONE, TestRange.update(DELETED_ROW_COUNT, TestRange.NOTE, "live"));
         range.write(WriteTimestamp.NONE, TestRange.deleteRow(-1));
-        range.baseStore.write(new ChangeLog(range.baseStore, TestRange.KEYSPACE)
-                .planTrim(range.getAppliedIndex(), Long.MAX_VALUE, Long.MAX_VALUE, 0));
+        var changeLog = new ChangeLog(range.baseStore, TestRange.KEYSPACE);
+        range.baseStore.write(changeLog.planTrim(changeLog.findTrimIndex(range.getAppliedIndex(), Long.MAX_VALUE, Long.MAX_VALUE, 0)));
 
         assertThat(checkRead(range.baseStore, allKeys, false).rowCount()).isEqualTo(1);
     }

@@ -235,8 +235,8 @@ class CatchUpReaderTest {
     @Test
     void reportsThatTheChangeLogIsTrimmedPastTheCursor() {
         applyRandomWrites(10);
-        range.baseStore.write(
-                new ChangeLog(range.baseStore, TestRange.KEYSPACE).planTrim(6, Long.MAX_VALUE, Long.MAX_VALUE, 0));
+        var changeLog = new ChangeLog(range.baseStore, TestRange.KEYSPACE);
+        range.baseStore.write(changeLog.planTrim(changeLog.findTrimIndex(6, Long.MAX_VALUE, Long.MAX_VALUE, 0)));
 
         position = FeedPosition.createExact(4, 0);
         assertThat(readChunk(createReader(10))).isEqualTo(CatchUpReader.NoChunk.CHANGE_LOG_TRIMMED);
