@@ -89,6 +89,10 @@ public final class MaintenanceBudget {
     }
 
     private void addChunk(MaintenancePriority priority, long costBytes, boolean isAtMinRate, Runnable next) {
+        if (priority == MaintenancePriority.UNPACED_COPY) {
+            runtime.loop().execute(next);
+            return;
+        }
         var chunk = new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next);
         addChunkAfterPause(chunk, runtime.getNowNanos() + MAX_CHUNK_PAUSE_NANOS);
     }

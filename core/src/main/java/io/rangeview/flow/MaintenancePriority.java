@@ -7,6 +7,9 @@ public enum MaintenancePriority {
     /** The copy of a range's only live replica. The range refuses writes until it ends, which is worse than slow requests. */
     SECOND_COPY(0),
 
+    /** A copy that must overtake its range's writes. Like the log entries that it replaces, it waits only for the store. */
+    UNPACED_COPY(0),
+
     /** Other copies that restore a replica. */
     RESTORE(0),
 

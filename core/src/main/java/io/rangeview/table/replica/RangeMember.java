@@ -46,6 +46,9 @@ public final class RangeMember implements StateMachine {
     /** Up to this many missed entries cost less to apply than the flush and the round trips of a snapshot. */
     private static final int MAX_REPLAYED_ENTRIES = 2048;
 
+    /** The second copy has only the changes during the first. If it misses the log too, the writes are about as fast as the budget. */
+    private static final int MAX_PACED_COPY_COUNT = 2;
+
     private static final long MIN_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
 
@@ -62,6 +65,10 @@ public final class RangeMember implements StateMachine {
     private @Nullable SnapshotReceiver receiver;
     private boolean isClosed;
     private long servingStartNanos;
+    private long restoreStartNanos;
+
+    /** The consecutive restores after which the member needed a snapshot again, in less time than they had taken. */
+    private int outdatedCopyCount;
 
     /** Set from a report of drift until a snapshot is installed, or a clean self-check and a majority have confirmed the rows. */
     private boolean isSuspect;
@@ -98,6 +105,7 @@ public final class RangeMember implements StateMachine {
         this.driftedTableIds = stored.driftedTableIds();
         this.trimmer = new ChangeLogTrimmer(environment.runtime());
         this.absenceDetector = new AbsenceDetector(environment.runtime().getNowNanos());
+        this.restoreStartNanos = environment.runtime().getNowNanos();
         this.group = host.getRaftHost().openGroup(keyspace.range(), epoch, stored.position(), this);
         if (stored.hasPendingDriftReport()) {
             host.getDriftReporter(keyspace.range()).resumeReport();
@@ -155,6 +163,8 @@ public final class RangeMember implements StateMachine {
                     "Range {}: copying the changes after index {} from a snapshot",
                     keyspace.range(),
                     replica.getAppliedIndex());
+            long servingNanos = environment.runtime().getNowNanos() - servingStartNanos;
+            outdatedCopyCount = servingNanos < servingStartNanos - restoreStartNanos ? outdatedCopyCount + 1 : 0;
             startRestoring(
                     replica.getPosition(),
                     isSuspect || !driftedTableIds.isEmpty()
@@ -188,6 +198,10 @@ public final class RangeMember implements StateMachine {
 
     ProposalPrefetcher getProposalPrefetcher() {
         return host.getProposalPrefetcher();
+    }
+
+    boolean needsUnpacedCopy() {
+        return outdatedCopyCount >= MAX_PACED_COPY_COUNT;
     }
 
     long getRequiredFreeBytes() {
@@ -472,6 +486,8 @@ public final class RangeMember implements StateMachine {
 
     private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
+        restoreStartNanos = environment.runtime().getNowNanos();
+        outdatedCopyCount = isDrifted ? 0 : outdatedCopyCount;
         requiredFreeBytes = isDrifted ? requiredFreeBytes : 0;
         fallbackPosition = isDrifted ? position : null;
         receiver = new SnapshotReceiver(environment, host.getStore(keyspace), this, position, base, isDrifted);

@@ -40,14 +40,15 @@ public record ReplicaEnvironment(
         return metadataSupplier.get();
     }
 
-    MaintenancePriority getSnapshotPriority(int range) {
+    MaintenancePriority getSnapshotPriority(int range, boolean isUnpaced) {
         RangePlacement placement = getMetadata().ranges().get(range);
         long liveReplicaCount = placement.replicas().stream()
                 .filter(nodeId -> nodeId == runtime.nodeId() || transport.isReachable(nodeId))
                 .count();
-        return liveReplicaCount == 1 && !placement.witnesses().isEmpty()
-                ? MaintenancePriority.SECOND_COPY
-                : MaintenancePriority.RESTORE;
+        if (liveReplicaCount == 1 && !placement.witnesses().isEmpty()) {
+            return MaintenancePriority.SECOND_COPY;
+        }
+        return isUnpaced ? MaintenancePriority.UNPACED_COPY : MaintenancePriority.RESTORE;
     }
 
     /** Returns this shard's account of {@code use}. */

@@ -262,6 +262,7 @@ public final class ReplicaHost {
     /** Each priority has its own limit, so that a range that refuses writes waits for no other copy. */
     void startSnapshotTransfers() {
         startSnapshotTransfers(MaintenancePriority.SECOND_COPY);
+        startSnapshotTransfers(MaintenancePriority.UNPACED_COPY);
         startSnapshotTransfers(MaintenancePriority.RESTORE);
     }
 

@@ -225,7 +225,8 @@ final class SnapshotReceiver {
                     base,
                     held.keptDigests(),
                     marker.position().index() == 0 && !held.hasState(),
-                    held.files());
+                    held.files(),
+                    member.needsUnpacedCopy());
             transfer = endpoint.startTransfer(sourceId, request, new Sink(writer, reservation));
             long alternativeId = findNextSource();
             if (mayChangeSource() && alternativeId != ShardRuntime.NO_NODE) {
@@ -424,7 +425,7 @@ final class SnapshotReceiver {
     }
 
     MaintenancePriority getPriority() {
-        return environment.getSnapshotPriority(member.getKeyspace().range());
+        return environment.getSnapshotPriority(member.getKeyspace().range(), member.needsUnpacedCopy());
     }
 
     /** Runs the tasks one at a time, in the order of the calls. Once the receiver has ended, it starts none. */

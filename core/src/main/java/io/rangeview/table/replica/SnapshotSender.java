@@ -380,7 +380,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             environment
                     .maintenanceBudget()
                     .paceRead(
-                            environment.getSnapshotPriority(request.range()),
+                            environment.getSnapshotPriority(request.range(), request.isUnpaced()),
                             chunk.byteCount(),
                             next.rowCount(),
                             () -> callback.accept(chunk));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptDigests by table id, the digests of the tables that a receiver without a {@code base} keeps. The source sends none of their rows
  * @param acceptsDamage the receiver has never had a state of the range, so a damaged copy replaces nothing
  * @param heldFiles what the receiver has of a copy by {@link FileChunk}s, or null if it takes only rows
+ * @param isUnpaced the receiver's copies on the maintenance budget have repeatedly ended before the start of the Raft log
  */
 public record SnapshotRequest(
         int range,
@@ -24,14 +25,15 @@ public record SnapshotRequest(
         @Nullable SnapshotBase base,
         Map<Integer, Long> keptDigests,
         boolean acceptsDamage,
-        @Nullable FileList heldFiles)
+        @Nullable FileList heldFiles,
+        boolean isUnpaced)
         implements ProtobufMessage {
     public SnapshotRequest(int range, int epoch, long minIndex, boolean isCheckedFirst, @Nullable SnapshotBase base) {
-        this(range, epoch, minIndex, isCheckedFirst, base, Map.of(), false, null);
+        this(range, epoch, minIndex, isCheckedFirst, base, Map.of(), false, null, false);
     }
 
     public SnapshotRequest withInitialCheck() {
-        return new SnapshotRequest(range, epoch, minIndex, true, base, keptDigests, acceptsDamage, heldFiles);
+        return new SnapshotRequest(range, epoch, minIndex, true, base, keptDigests, acceptsDamage, heldFiles, isUnpaced);
     }
 
     /** Returns whether the kept tables have the rows that {@code state} describes. */
