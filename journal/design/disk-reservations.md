@@ -72,7 +72,17 @@ Three nodes had 512 MiB of memory and a tmpfs of 260 MiB, and took rows of 6.4 K
 **Wrong guess.** The room for a compaction was first limited to half of the stored bytes; the runs above had that limit. With rows of 900 bytes, writes then did not
 resume after the deletes, evidently because the compaction of level 0 did not fit. Without the limit, the disk takes 82,500 such rows instead of 103,000, and about 33,000 more after half are deleted.
 
+## A node that stays full
+
+A bypassed node applies no delete, and no timeout covered it. So its ranges had two current copies until an operator added space.
+
+| Option | Outcome |
+| --- | --- |
+| Catch up within the reserve | Not built. It helps only if few inserts precede the deletes in the log |
+| Discard the stale rows, and copy the smaller range | Not built. If another program has filled the disk, that frees too little, and the node could no longer restore a majority |
+| **Move replicas away after `node_down_timeout`** | Chosen: an ordinary move deletes rows only once another node has them. One moves at a time, until half of the placement margin is free. Rebalancing needs the whole margin, so none moves straight back |
+
 ## Not solved
 
-- A bypassed node applies no delete, so only added space or a replacement brings it back.
+- A full node that is alone in its rack, as in a cluster of three, has no target. Only added space or another node brings it back.
 - A salvage copies before it deletes. A sole node without room for the copy waits, and a range with one intact replica has no second chain to confirm its reads.

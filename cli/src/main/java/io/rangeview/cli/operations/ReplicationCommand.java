@@ -116,14 +116,18 @@ public final class ReplicationCommand extends BaseCommand {
         if (isWaitSkipped || !replication.getLayout().equals(layout) || replication.unfinishedRangeCount() == 0) {
             return Optional.empty();
         }
-        return Optional.of(replication.unfinishedRangeCount() + " of " + status.ranges().size() + " ranges remain" + describeStall(status, layout));
+        return Optional.of(replication.unfinishedRangeCount() + " of "
+                + status.ranges().size() + " ranges remain" + describeStall(status, layout));
     }
 
     private static String describeStall(ClusterStatus status, ReplicaLayout layout) {
-        List<String> downAddresses = status.nodes().stream().filter(node -> !node.live()).map(ClusterStatus.NodeSummary::address).toList();
+        List<String> downAddresses = status.nodes().stream()
+                .filter(node -> !node.live())
+                .map(ClusterStatus.NodeSummary::address)
+                .toList();
         if (status.nodes().size() - downAddresses.size() < layout.getMinNodeCount()) {
-            return "; they need " + layout.getMinNodeCount() + " live nodes, so start " + String.join(", ", downAddresses)
-                    + ", add a node, or change to --replicas 3 --witnesses 0";
+            return "; they need " + layout.getMinNodeCount() + " live nodes, so start "
+                    + String.join(", ", downAddresses) + ", add a node, or change to --replicas 3 --witnesses 0";
         }
         boolean isMoving =
                 status.ranges().stream().anyMatch(range -> !range.moveTarget().isEmpty());

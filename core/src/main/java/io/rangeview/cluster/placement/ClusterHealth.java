@@ -14,15 +14,17 @@ import java.util.function.LongPredicate;
  * @param diskUsages the last report of each member that has sent one
  * @param stalledNodeIds the members that are down only because their disk is stalled
  * @param partitionedNodeIds the members that are down for the leader, and that a majority of the metadata voters reaches
+ * @param fullNodeIds the members that have had no space for copies for {@code node_down_timeout}, and are still nearly full
  */
 public record ClusterHealth(
         Map<Long, Duration> downDurations,
         List<Long> deadNodeIds,
         Map<Long, DiskUsage> diskUsages,
         List<Long> stalledNodeIds,
-        List<Long> partitionedNodeIds) {
+        List<Long> partitionedNodeIds,
+        List<Long> fullNodeIds) {
     public ClusterHealth(Map<Long, Duration> downDurations, List<Long> deadNodeIds, Map<Long, DiskUsage> diskUsages) {
-        this(downDurations, deadNodeIds, diskUsages, List.of(), List.of());
+        this(downDurations, deadNodeIds, diskUsages, List.of(), List.of(), List.of());
     }
 
     /** Returns this health with its stalled and partitioned members. A partitioned member is not dead. */
@@ -35,7 +37,7 @@ public record ClusterHealth(
         List<Long> deadIds = deadNodeIds.stream()
                 .filter(nodeId -> !partitionedIds.contains(nodeId))
                 .toList();
-        return new ClusterHealth(downDurations, deadIds, diskUsages, stalledIds, partitionedIds);
+        return new ClusterHealth(downDurations, deadIds, diskUsages, stalledIds, partitionedIds, fullNodeIds);
     }
 
     public boolean isLive(long nodeId) {

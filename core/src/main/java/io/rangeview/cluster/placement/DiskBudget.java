@@ -57,7 +57,11 @@ final class DiskBudget {
     /** Returns whether the node has used half of its placement margin, so that copies to it must stop. */
     boolean isNearlyFull(long nodeId) {
         DiskUsage usage = diskUsages.get(nodeId);
-        return usage != null && usage.freeBytes() < computeMarginBytes(usage) / 2;
+        return usage != null && isNearlyFull(usage);
+    }
+
+    static boolean isNearlyFull(DiskUsage usage) {
+        return usage.freeBytes() < computeMarginBytes(usage) / 2;
     }
 
     private static long computeMarginBytes(DiskUsage usage) {

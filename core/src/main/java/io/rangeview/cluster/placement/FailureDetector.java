@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Tells dead nodes from outages. Not thread-safe.
+ * Tells dead nodes from outages, and finds the disks that stay full. Not thread-safe.
  *
  * <p>A node is dead when it has been unreachable for the timeout without being part of an outage. An outage is more
  * than a fifth of the cluster, or more than half of a rack or site, being unreachable; as many nodes as the {@link ReplicaLayout} tolerates are one only
@@ -40,6 +40,8 @@ public final class FailureDetector {
     /** When each member of {@code isolatedSinceNanos} became part of the current outage. */
     private final Map<Long, Long> outageSinceNanos = new TreeMap<>();
 
+    private final Map<Long, Long> fullSinceNanos = new TreeMap<>();
+
     public FailureDetector(Duration nodeDownTimeout) {
         timeoutNanos = nodeDownTimeout.toNanos();
     }
@@ -49,6 +51,7 @@ public final class FailureDetector {
         downSinceNanos.clear();
         isolatedSinceNanos.clear();
         outageSinceNanos.clear();
+        fullSinceNanos.clear();
     }
 
     /** Leaves the last {@code unobservedNanos} out of all timers, and lets none expire before a reconnect is possible. */
@@ -84,7 +87,30 @@ public final class FailureDetector {
                 deadNodeIds.add(nodeId);
             }
         }
-        return new ClusterHealth(downDurations, deadNodeIds, new TreeMap<>(diskUsages));
+        return new ClusterHealth(
+                downDurations,
+                deadNodeIds,
+                new TreeMap<>(diskUsages),
+                List.of(),
+                List.of(),
+                observeDisks(diskUsages, nowNanos));
+    }
+
+    /** Returns {@link ClusterHealth#fullNodeIds}. A node stays among them until it has room to catch up. */
+    private List<Long> observeDisks(Map<Long, DiskUsage> diskUsages, long nowNanos) {
+        fullSinceNanos.keySet().retainAll(diskUsages.keySet());
+        List<Long> fullNodeIds = new ArrayList<>();
+        diskUsages.forEach((nodeId, usage) -> {
+            Long sinceNanos = fullSinceNanos.get(nodeId);
+            if (sinceNanos != null && nowNanos - sinceNanos >= timeoutNanos && DiskBudget.isNearlyFull(usage)) {
+                fullNodeIds.add(nodeId);
+            } else if (usage.freeBytes() == 0) {
+                fullSinceNanos.putIfAbsent(nodeId, nowNanos);
+            } else {
+                fullSinceNanos.remove(nodeId);
+            }
+        });
+        return fullNodeIds;
     }
 
     /** In a small cluster, a pause or restart of a second node is an outage. One that short restarts no timeout. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round of decisions about replica moves. It cancels moves that cannot finish, then restores, grows and shrinks ranges, then
- * spreads them over racks and machines, and last evens out the load. A stage runs only if no earlier one has work
+ * moves them off full disks, spreads them over racks and machines, and last evens out the load. A stage runs only if no earlier one has work
  * waiting.
  *
  * <p>A lost replica goes to the node with the fewest incoming copies, so a whole rack restores the share of a replaced disk. The empty
@@ -124,6 +124,7 @@ final class MovePlanner {
             }
         }
         if (!hasWaitingTransfer) {
+            health.fullNodeIds().forEach(this::planMoveOffFullDisk);
             planSpreading();
         }
         if (!hasWaitingTransfer && !isReplacingReplicas) {
@@ -330,6 +331,23 @@ final class MovePlanner {
         return health.isLive(source.getId()) && source.member.leaveCause() != LeaveCause.REPLACED
                 ? ReplicaMove.Reason.RESTORE
                 : ReplicaMove.Reason.REPLACE;
+    }
+
+    /**
+     * The replicas on a full disk apply no entry, not even a delete, so their ranges lack a current copy. They move one at a time, because
+     * the space of one may let the others catch up.
+     */
+    private void planMoveOffFullDisk(long nodeId) {
+        for (int range = 0; range < ranges.size() && !sourceIds.contains(nodeId); range++) {
+            if (isMovable[range] && ranges.get(range).replicas().contains(nodeId)) {
+                int weight = diskBudget.getWeight(range);
+                PlacementModel.Node source = model.getNode(nodeId);
+                PlacementModel.Node target = model.findTarget(range, source, node -> isReceiver(node, weight));
+                if (target != null && model.canReplace(range, source, target)) {
+                    addTransfer(new PlacementModel.Transfer(range, source, target), ReplicaMove.Reason.REBALANCE);
+                }
+            }
+        }
     }
 
     private void planSpreading() {

@@ -258,7 +258,8 @@ final class PlacementModel {
         return best;
     }
 
-    private boolean canReplace(int range, Node source, Node target) {
+    /** Returns whether {@code target} can take the slot of {@code source} without adding a conflict. */
+    boolean canReplace(int range, Node source, Node target) {
         return !getReplicas(range).contains(target)
                 && getConflictCost(range, source, target) <= getConflictCost(range, source, source);
     }

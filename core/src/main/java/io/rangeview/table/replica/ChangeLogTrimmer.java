@@ -44,7 +44,8 @@ final class ChangeLogTrimmer {
         long keptIndex = Math.min(extent.checkpointIndex(), keepsPinnedRecords ? getPinnedIndex() : Long.MAX_VALUE);
         long cutoffTimeMicros = runtime.clusterClock().getTimeMicros() - TimeUnit.MICROSECONDS.convert(retention);
         ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
-        boolean hasWitnesses = !replica.getRaftGroup().getMembership().witnesses().isEmpty();
+        boolean hasWitnesses =
+                !replica.getRaftGroup().getMembership().witnesses().isEmpty();
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();
         runtime.backgroundWorkers()

@@ -3,10 +3,10 @@ package io.rangeview.table.replica;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.internal.IntentLog;
@@ -102,8 +102,11 @@ final class MissedUpdates {
     /** Adds to {@code writes} that a sole survivor's audit may skip the entries up to {@code trimIndex}, if they would pass it. It blocks on the disk. */
     static void auditBeforeTrim(BaseReplica replica, ChangeLog changeLog, long trimIndex, WriteSet writes) {
         long mergedIndex = VerifiedIndexes.loadMergedIndex(replica.getStore(), replica.getKeyspace());
-        CandidateList candidates = listCandidates(changeLog, MissedUpdates::isUnmergedCandidate, mergedIndex, trimIndex);
-        if (trimIndex > mergedIndex && candidates.isComplete() && candidates.indexes().isEmpty()) {
+        CandidateList candidates =
+                listCandidates(changeLog, MissedUpdates::isUnmergedCandidate, mergedIndex, trimIndex);
+        if (trimIndex > mergedIndex
+                && candidates.isComplete()
+                && candidates.indexes().isEmpty()) {
             VerifiedIndexes.writeMergedIndex(replica.getKeyspace(), trimIndex, writes);
         }
     }
@@ -117,7 +120,8 @@ final class MissedUpdates {
     /** Passes null to {@code callback} if those entries are trimmed or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */
     static void listUnverifiedCandidates(
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
-        listUnverifiedEntries(replica, changeLog, workers, MissedUpdates::isCandidate, VerifiedIndexes::loadIndex, callback);
+        listUnverifiedEntries(
+                replica, changeLog, workers, MissedUpdates::isCandidate, VerifiedIndexes::loadIndex, callback);
     }
 
     private static void listUnverifiedEntries(
@@ -132,14 +136,16 @@ final class MissedUpdates {
                 () -> CheckedRead.run(() -> listCandidates(
                         changeLog,
                         filter,
-                        Math.max(majorityIndex, startLoader.applyAsLong(replica.getStore(), replica.getKeyspace())), Long.MAX_VALUE)),
+                        Math.max(majorityIndex, startLoader.applyAsLong(replica.getStore(), replica.getKeyspace())),
+                        Long.MAX_VALUE)),
                 read -> {
                     CandidateList candidates = read.value();
                     callback.accept(candidates != null && candidates.isComplete() ? candidates.indexes() : null);
                 });
     }
 
-    private static CandidateList listCandidates(ChangeLog changeLog, Predicate<EntryChanges> filter, long afterIndex, long lastIndex) {
+    private static CandidateList listCandidates(
+            ChangeLog changeLog, Predicate<EntryChanges> filter, long afterIndex, long lastIndex) {
         List<Long> indexes = new ArrayList<>();
         boolean isUntrimmed = changeLog.visitEntries(afterIndex, (entryIndex, changes) -> {
             if (filter.test(changes)) {

@@ -33,7 +33,8 @@ public record SnapshotRequest(
     }
 
     public SnapshotRequest withInitialCheck() {
-        return new SnapshotRequest(range, epoch, minIndex, true, base, keptDigests, acceptsDamage, heldFiles, isUnpaced);
+        return new SnapshotRequest(
+                range, epoch, minIndex, true, base, keptDigests, acceptsDamage, heldFiles, isUnpaced);
     }
 
     /** Returns whether the kept tables have the rows that {@code state} describes. */

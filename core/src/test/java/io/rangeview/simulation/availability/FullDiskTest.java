@@ -123,6 +123,57 @@ final class FullDiskTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {FULL_BYTES, 0})
+    void replicasLeaveADiskThatStaysFullAndReturnOnceItHasSpace(long freeBytes) {
+        startCluster(6);
+        Machine full = ClusterFixtures.findReplica(cluster, 0, 1);
+        long replicaCount = countReplicas(full);
+        setFreeBytes(List.of(full), freeBytes);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 2, 10);
+        cluster.runFor(Duration.ofSeconds(40));
+        assertThat(countReplicas(full)).as("replicas before node_down_timeout").isEqualTo(replicaCount);
+
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(countReplicas(full)).isZero();
+        assertThat(cluster.listStoredRows(full, Shipments.TABLE)).isEmpty();
+        assertThat(cluster.listStoredRows(full, DRIVER_VIEW)).isEmpty();
+        assertReadsSucceed();
+        assertRecovery();
+        cluster.waitUntil("the replicas have returned", () -> countReplicas(full) == replicaCount);
+    }
+
+    @Test
+    void bypassedNodeAppliesDeletesInTheSpaceOfAMovedReplica() {
+        cluster = new ShipmentCluster(1, 6, 16);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, 10);
+        Machine full = ClusterFixtures.findReplica(cluster, 0, 1);
+        long replicaCount = countReplicas(full);
+        setFreeBytes(List.of(full), FULL_BYTES);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(cluster.getMachine(0), id, List.of(DELETE)));
+        }
+
+        cluster.waitUntil("a replica has moved", () -> countReplicas(full) < replicaCount);
+        setFreeBytes(List.of(full), NEARLY_FULL_BYTES);
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(countReplicas(full)).isPositive();
+        assertThat(cluster.listStoredRows(full, Shipments.TABLE)).isEmpty();
+    }
+
+    @Test
+    void replicasStayOnAFullDiskIfItsRackHasNoOtherNode() {
+        startCluster(4);
+        Machine full = cluster.getMachine(1);
+
+        setFreeBytes(List.of(full), FULL_BYTES);
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(countReplicas(full)).isEqualTo(ShipmentCluster.RANGE_COUNT);
+    }
+
     @Test
     void exhaustedDisksRefuseDeletesAndServeReadsAfterARestart() {
         startCluster(3);
@@ -145,6 +196,12 @@ final class FullDiskTest {
     private void setFreeBytes(List<Machine> machines, long freeBytes) {
         machines.forEach(machine -> machine.setFreeDiskBytes(() -> freeBytes));
         cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    private long countReplicas(Machine machine) {
+        return cluster.getCluster().getLatestMetadata().ranges().stream()
+                .filter(placement -> placement.replicas().contains(ClusterFixtures.getNodeId(machine)))
+                .count();
     }
 
     private static List<Long> measureUsage(Machine machine) {

@@ -44,14 +44,18 @@ final class SnapshotConvergenceTest {
         cluster.getMachines()
                 .forEach(machine ->
                         machine.callNode(node -> node.getFaultInjector().setChunkDivisor(1_000)));
-        cluster.getCluster().getNetwork().setSlowLink(receiver.getAddress(), Duration.ofMillis(100).toNanos(), 0);
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(receiver.getAddress(), Duration.ofMillis(100).toNanos(), 0);
         long absentIndex = getLastIndex(writer);
         long deadlineNanos = cluster.getSimulator().getNowNanos() + CATCH_UP_TIMEOUT.toNanos();
         while (!hasEntriesAfter(absentIndex) && cluster.getSimulator().getNowNanos() < deadlineNanos) {
             writeHotRows();
         }
 
-        assertThat(hasEntriesAfter(absentIndex)).as("whether the replica follows the log").isTrue();
+        assertThat(hasEntriesAfter(absentIndex))
+                .as("whether the replica follows the log")
+                .isTrue();
         cluster.getCluster().getNetwork().clearSlowLink(receiver.getAddress());
         cluster.assertConvergence(ROW_COUNT);
     }

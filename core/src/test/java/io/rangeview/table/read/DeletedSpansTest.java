@@ -77,7 +77,8 @@ final class DeletedSpansTest {
         range.write(WriteTimestamp.NONE, TestRange.update(DELETED_ROW_COUNT, TestRange.NOTE, "live"));
         range.write(WriteTimestamp.NONE, TestRange.deleteRow(-1));
         var changeLog = new ChangeLog(range.baseStore, TestRange.KEYSPACE);
-        range.baseStore.write(changeLog.planTrim(changeLog.findTrimIndex(range.getAppliedIndex(), Long.MAX_VALUE, Long.MAX_VALUE, 0)));
+        range.baseStore.write(changeLog.planTrim(
+                changeLog.findTrimIndex(range.getAppliedIndex(), Long.MAX_VALUE, Long.MAX_VALUE, 0)));
 
         assertThat(checkRead(range.baseStore, allKeys, false).rowCount()).isEqualTo(1);
     }
