@@ -43,7 +43,7 @@ committed, and was seen in a third. A later read of P's delayed partition found 
 | Every part votes for its leader's time | Every batch needs a confirmation, and the order holds only while clocks differ by less than a commit takes |
 | T waits until its lower parts are decided | Needs no clock, but the batches of a partition then run one after the other, and an unavailable home range blocks its other rows. `batchOnOtherRowsPassesAStalledPartAndItsWaiters` forbids that |
 | Commit the contended part first | Covers only a batch with one such part |
-| T waits for that, or until 60 ms after its rank; a prepare that is 25 ms late votes for the leader's time; a read waits for prepares that were proposed 10 ms ago | Chosen. The waits of a busy partition overlap. It holds while cluster times differ by at most 25 ms; a larger margin costs the same in latency |
+| T waits for that, or until 60 ms after its rank; a prepare that is 25 ms late votes for the leader's time; a read waits for prepares that were proposed 10 ms ago | Built first (2483bcb3), and [replaced](reserved-ranks.md). The waits of a busy partition overlap. It holds while cluster times differ by at most 25 ms; a larger margin costs the same in latency |
 
 Its cost, in batches per second, on three nodes of a busy machine with `-XX:TieredStopAtLevel=1`. The builds alternated twice, for 3 or 4 s a load, and no batch failed.
 

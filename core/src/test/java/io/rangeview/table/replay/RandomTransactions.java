@@ -45,7 +45,7 @@ final class RandomTransactions {
                         if (outcome != null && outcome.failure() == null && outcome.currentRows() != null) {
                             votes.add(Vote.fromResult(outcome.currentRows()));
                             if (votes.size() == parts.size() && votes.stream().noneMatch(Vote::isFenced)) {
-                                confirmParts(
+                                reserveRank(
                                         id,
                                         parts,
                                         votes.stream().reduce(Vote::mergeVote).orElseThrow());
@@ -72,6 +72,21 @@ final class RandomTransactions {
         } else {
             recorder.appendEntry(Command.encodeRunIntent(recorder.getNowMicros(), intent.partition(), 0));
         }
+    }
+
+    private void reserveRank(TransactionId id, List<PartitionWrite> parts, Vote vote) {
+        if (vote.contention() == Vote.Contention.NONE) {
+            confirmParts(id, parts, vote);
+            return;
+        }
+        for (int index = 0; vote.contention() == Vote.Contention.BLOCKED && index < parts.size(); index++) {
+            appendRequest(new TransactionRequest.Await(new PartId(id, index)));
+        }
+        sendRequest(new TransactionRequest.ReserveRank(id, vote.rank()), 0, outcome -> {
+            if (outcome != null && outcome.currentRows() != null) {
+                confirmParts(id, parts, vote.mergeVote(Vote.fromResult(outcome.currentRows())));
+            }
+        });
     }
 
     private void confirmParts(TransactionId id, List<PartitionWrite> parts, Vote vote) {

@@ -1,4 +1,6 @@
 package io.rangeview.table.transaction;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.request.transaction.TransactionId;
 
 import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.update;
@@ -106,6 +108,19 @@ final class RealTimeOrderTest {
 
         assertThat(results).allSatisfy(result -> assertThat(result).isCompleted());
         assertThat(ranges.messages).isNotEmpty().hasSizeLessThan(10).allMatch(isRequest(ReserveRank.class));
+    }
+
+    @Test
+    void reservedRankExceedsAnEarlierOneFromAnotherMajority() {
+        TransactionId id = new TransactionId(1, 0, 0, 0);
+        ranges.sendRequest(0, new ReserveRank(id, 1000), 0);
+        var first = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1);
+        ranges.deliverAll(isInRange(2).negate());
+        ranges.messages.clear();
+        var second = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1);
+        ranges.deliverAll(isInRange(0).negate());
+
+        assertThat(second.resultNow().rank()).isGreaterThan(first.resultNow().rank());
     }
 
     @Test
