@@ -62,6 +62,7 @@ describes today's.
 - [Logged batches and conditional writes](design/logged-batches.md)
 - [Concurrent logged batches left half of each](design/concurrent-logged-batches.md)
 - [Logged batches as transactions](design/transactions.md)
+- [Real-time order of batches without clocks](design/reserved-ranks.md)
 - [Counters](design/counters.md)
 - [Expiry, multi-cell columns and dropped columns](design/expiry-and-multi-cell-columns.md)
 - [Schema changes that a node misses, and view functions that change](design/schema-changes.md)

@@ -1,6 +1,4 @@
 package io.rangeview.table.transaction;
-import io.rangeview.schema.RangeLayout;
-import io.rangeview.request.transaction.TransactionId;
 
 import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.update;
@@ -14,10 +12,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.transaction.ScriptedRanges.Message;
 import java.time.Duration;
 import java.util.ArrayList;
