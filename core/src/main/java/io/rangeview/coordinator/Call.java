@@ -1,6 +1,7 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.coordinator.admission.DispatchWindow;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -23,6 +24,7 @@ final class Call {
     private long targetId = ShardRuntime.NO_NODE;
     private long destinationId = ShardRuntime.NO_NODE;
     private @Nullable ConcurrencyLimiter window;
+    private @Nullable DispatchWindow dispatchWindow;
     private long attemptStartNanos;
     /** One bit for each attempt that may change data. The last bit stands for all later attempts, and is never cleared. */
     private long openAttemptBits;
@@ -158,7 +160,21 @@ final class Call {
         return window != null;
     }
 
+    void enterDispatchWindow(DispatchWindow newWindow) {
+        leaveDispatchWindow();
+        dispatchWindow = newWindow;
+        newWindow.addWrite(operation.getWeightBytes());
+    }
+
+    private void leaveDispatchWindow() {
+        if (dispatchWindow != null) {
+            dispatchWindow.removeWrite(operation.getWeightBytes());
+            dispatchWindow = null;
+        }
+    }
+
     void leaveWindow() {
+        leaveDispatchWindow();
         if (window != null) {
             window.releasePermits(admission.permitCount());
             window = null;
@@ -167,6 +183,9 @@ final class Call {
 
     /** Tells the call's limiters that it succeeded or timed out. */
     void recordLatency(boolean isSuccess, long nowNanos) {
+        if (dispatchWindow != null) {
+            dispatchWindow.recordOutcome(operation.getWeightBytes(), !isSuccess);
+        }
         int successfulPermitCount = isSuccess ? admission.permitCount() : 0;
         admission.limiter().recordLatency(successfulPermitCount, admission.startNanos(), nowNanos);
         if (window != null) {
@@ -196,6 +215,7 @@ final class Call {
 
     /** Ends the current attempt without a reply. */
     void abandonAttempt() {
+        leaveDispatchWindow();
         targetId = ShardRuntime.NO_NODE;
     }
 

@@ -11,6 +11,7 @@ import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.CacheAffinity;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -25,17 +26,21 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
  * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second. A repeated read
  * also leaves that round once it has waited {@link ServiceLimits#MAX_QUEUE_DELAY_NANOS}, because the others could use up its timeout.
+ *
+ * <p>While the event loops are saturated, a further attempt would use it up too. A read then prefers this node, and accepts any lag within {@code max_staleness}.
  */
 final class ReplicaSelector {
     private static final int MAX_PENDING_READS_WITH_AFFINITY = 4;
     private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
     private final CoordinatorEnvironment environment;
+    private final BooleanSupplier areLoopsSaturated;
     private final LocalSite localSite;
     private final Long2LongHashMap skipDeadlinesByViewId = new Long2LongHashMap(Long.MIN_VALUE);
 
-    ReplicaSelector(CoordinatorEnvironment environment) {
+    ReplicaSelector(CoordinatorEnvironment environment, BooleanSupplier areLoopsSaturated) {
         this.environment = environment;
+        this.areLoopsSaturated = areLoopsSaturated;
         this.localSite = new LocalSite(environment.runtime().nodeId(), environment.metadata());
     }
 
@@ -78,7 +83,16 @@ final class ReplicaSelector {
 
     /** Returns the reachable replica whose turn it is, or 0. */
     long findNextReplica(Call call) {
-        return findReachableReplica(getReplicaIds(call.getRange(), call.getOperation()), call.getNextSlot());
+        List<Long> replicaIds = getReplicaIds(call.getRange(), call.getOperation());
+        long ownId = environment.runtime().nodeId();
+        boolean returnsToThisNode = call.getAttemptCount() == 1
+                && call.getDestinationId() != ownId
+                && call.getOperation().findViewRead() != null
+                && !call.getOperation().startsPage()
+                && areLoopsSaturated.getAsBoolean()
+                && replicaIds.contains(ownId)
+                && !shouldAvoid(ownId);
+        return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
 
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */
@@ -136,6 +150,7 @@ final class ReplicaSelector {
         long elapsedNanos =
                 environment.runtime().getNowNanos() - call.getAdmission().startNanos();
         return call.isInFirstRound()
+                && !areLoopsSaturated.getAsBoolean()
                 && (call.getAttemptCount() == 0 || elapsedNanos < ServiceLimits.MAX_QUEUE_DELAY_NANOS);
     }
 
@@ -161,6 +176,9 @@ final class ReplicaSelector {
 
     /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
     private boolean shouldAvoid(long nodeId) {
+        if (nodeId == environment.runtime().nodeId() && areLoopsSaturated.getAsBoolean()) {
+            return environment.loads().getPhase(nodeId).isOutOfService();
+        }
         return environment.loads().isBehind(nodeId)
                 || (nodeId != environment.runtime().nodeId()
                         && environment.isSlowNode().test(nodeId));

@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.admission.ConcurrencyLimiter;
+import io.rangeview.coordinator.admission.DispatchWindow;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.ReplacedValues;
 import io.rangeview.coordinator.trace.TraceRecorder;
@@ -9,6 +10,7 @@ import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.RetryBudget;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.metrics.Counters;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
@@ -51,6 +53,9 @@ public final class ShardCoordinator {
     /** To the leader, to a majority, and for the confirmation of a condition.  */
     private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
 
+    /** So many loop delays extend an attempt's timeout, because another attempt would only lengthen the same queues. */
+    private static final int LOOP_DELAYS_PER_ATTEMPT = 12;
+
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final int MAX_BACKOFF_DOUBLINGS = 3;
     private static final long OVERLOAD_PAUSE_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
@@ -67,7 +72,9 @@ public final class ShardCoordinator {
     private final ConcurrencyLimiter writeLimiter;
     private final ConcurrencyLimiter readLimiter;
     private final Long2ObjectHashMap<ConcurrencyLimiter> writeWindowsByNodeId = new Long2ObjectHashMap<>();
-    private final RetryBudget retryBudget = new RetryBudget();
+    private final RetryBudget readRetryBudget = new RetryBudget();
+    private final RetryBudget writeRetryBudget = new RetryBudget();
+    private final DispatchWindow dispatchWindow = new DispatchWindow();
     private final HeldWrites heldWrites;
     private final long requestTimeoutNanos;
     /** When a write last failed because its range was overloaded. */
@@ -87,7 +94,7 @@ public final class ShardCoordinator {
         this.runtime = environment.runtime();
         this.relays = new RelaySelector(environment.runtime(), environment.transport());
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
-        this.selector = new ReplicaSelector(environment);
+        this.selector = new ReplicaSelector(environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS);
         this.replacedValues = new ReplacedValues(runtime);
         this.channel = new RequestChannel(
                 environment,
@@ -95,7 +102,7 @@ public final class ShardCoordinator {
                 this::handleReply);
         this.sequencer = new WriteSequencer(runtime.incarnation());
         this.calls = new PendingCalls(environment);
-        this.heldWrites = new HeldWrites(environment, calls, this::startAttempt);
+        this.heldWrites = new HeldWrites(environment, calls, dispatchWindow, this::startAttempt);
         this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
         this.writeLimiter =
                 ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), readLimiter);
@@ -143,6 +150,11 @@ public final class ShardCoordinator {
         readLimiter.setTransitNanos(transitNanos);
         writeLimiter.setTransitNanos(transitNanos);
         writeWindowsByNodeId.values().forEach(window -> window.setTransitNanos(transitNanos));
+    }
+
+    /** Takes a sample of the {@link io.rangeview.flow.LoopDelayMeter}. */
+    public void recordLoopDelay(long delayNanos) {
+        dispatchWindow.recordLoopDelay(delayNanos, runtime.getNowNanos());
     }
 
     CoordinatorEnvironment getEnvironment() {
@@ -206,7 +218,11 @@ public final class ShardCoordinator {
                 nextCallId++, range, operation, admission, deadlineNanos, firstSlot, selector.countSlots(operation));
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);
-        retryBudget.recordRequest();
+        getRetryBudget(call).recordRequest();
+        ReadRequest viewRead = operation.findViewRead();
+        if (viewRead != null && viewRead.isSerial()) {
+            dispatchWindow.recordSerialRead(admission.startNanos());
+        }
         environment.maintenanceBudget().recordForegroundWork();
         scheduleTick();
         if (hasRoom && operation.isWrite()) {
@@ -299,18 +315,28 @@ public final class ShardCoordinator {
                     : "none of its replicas is reachable";
             call.recordRefusal(new RequestException(RequestException.Kind.UNAVAILABLE, cause));
             startAttemptAfter(MIN_BACKOFF_NANOS, call);
+        } else if (isWrite && heldWrites.mustAwaitWindow(call)) {
+            heldWrites.holdForWindow(call);
         } else if (isWrite && !call.tryEnterWindow(getWriteWindow(targetId))) {
             call.recordRefusal(createOverload("its leader's node has too many unanswered writes of the coordinator"));
             handleOverload(call);
         } else {
             RangeRequest request = call.getOperation().createRequest(!isWrite && selector.requiresRecentProof(call));
             call.startAttempt(targetId, destinationId, nowNanos);
+            if (isWrite) {
+                call.enterDispatchWindow(dispatchWindow);
+            }
             CallTrace trace = call.getAdmission().trace();
             if (trace != null) {
                 trace.recordAttempt(call);
             }
             channel.sendRequest(call, request, destinationId);
         }
+    }
+
+    /** A view read that a replica has declined may need a retry to return there, so writes must not use up its budget. */
+    private RetryBudget getRetryBudget(Call call) {
+        return call.getOperation().isWrite() ? writeRetryBudget : readRetryBudget;
     }
 
     private ConcurrencyLimiter getWriteWindow(long nodeId) {
@@ -342,6 +368,7 @@ public final class ShardCoordinator {
                 }
                 calls.removeSuccessfulCall(call);
                 call.getOperation().complete(success.result());
+                heldWrites.fillWindow();
             }
             case Reply.Failure(RequestException failure) -> {
                 calls.removeCall(call);
@@ -408,7 +435,8 @@ public final class ShardCoordinator {
     /** A write of unknown outcome always continues, because only a later attempt can tell its client what happened. */
     private void handleOverload(Call call) {
         long earliestReplyNanos = runtime.getNowNanos() + OVERLOAD_PAUSE_NANOS + ServiceLimits.MIN_REFUSAL_LAG_NANOS;
-        if (call.isOutcomeUnknown() || (!call.isExpired(earliestReplyNanos) && retryBudget.tryAcquireRetry())) {
+        if (call.isOutcomeUnknown()
+                || (!call.isExpired(earliestReplyNanos) && getRetryBudget(call).tryAcquireRetry())) {
             startAttemptAfter(OVERLOAD_PAUSE_NANOS, call);
         } else {
             lastOverloadNanos = call.getOperation().isWrite() ? runtime.getNowNanos() : lastOverloadNanos;
@@ -453,7 +481,7 @@ public final class ShardCoordinator {
         long nowNanos = runtime.getNowNanos();
         calls.abandonExpiredCalls(nowNanos);
         for (Call call : calls.listCalls(call -> hasAttemptTimedOut(call, nowNanos))) {
-            if (retryBudget.tryAcquireRetry()) {
+            if (getRetryBudget(call).tryAcquireRetry()) {
                 repeatAttempt(call);
             }
         }
@@ -462,9 +490,19 @@ public final class ShardCoordinator {
     }
 
     private boolean hasAttemptTimedOut(Call call, long nowNanos) {
-        return call.hasWaitedFor(ATTEMPT_TIMEOUT_NANOS + transitNanos, nowNanos)
-                && (!call.getOperation().isScan()
-                        || call.hasWaitedFor(2 * ATTEMPT_TIMEOUT_NANOS + transitNanos, nowNanos));
+        long timeoutNanos = ATTEMPT_TIMEOUT_NANOS + transitNanos;
+        ReadRequest viewRead = call.getOperation().findViewRead();
+        // Any other read may be answered by a less busy replica, or by one that has declined it.
+        if (call.getOperation().isWrite() || (viewRead != null && viewRead.isSerial())) {
+            timeoutNanos += estimateQueueNanos();
+        }
+        return call.hasWaitedFor(timeoutNanos, nowNanos)
+                && (!call.getOperation().isScan() || call.hasWaitedFor(timeoutNanos + ATTEMPT_TIMEOUT_NANOS, nowNanos));
+    }
+
+    /** Returns for how long an attempt waits for event loops. */
+    private long estimateQueueNanos() {
+        return LOOP_DELAYS_PER_ATTEMPT * dispatchWindow.getLoopDelayNanos();
     }
 
     private static RequestException createOverload(String cause) {

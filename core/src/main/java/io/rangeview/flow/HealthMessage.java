@@ -8,8 +8,8 @@ sealed interface HealthMessage extends ProtobufMessage {
     @OneofField(1)
     record Ping(byte[] padding) implements HealthMessage {}
 
-    /** Answers a {@link Ping} with the sender's current delay, as {@link NodeHealth} defines it. */
-    record PingReply(long delayNanos) implements ProtobufMessage {}
+    /** Answers a {@link Ping} with the sender's current delays, as {@link NodeHealth} and {@link LoopDelayMeter} define them. */
+    record PingReply(long delayNanos, long loopDelayNanos) implements ProtobufMessage {}
 
     @OneofField(2)
     record SlowNotice() implements HealthMessage {}

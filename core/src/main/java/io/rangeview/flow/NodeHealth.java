@@ -34,6 +34,9 @@ public final class NodeHealth {
     /** A late reply measures a slow link, so this only bounds the unanswered pings. */
     private static final long PING_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** One round until the next ping, and two for its answer over a slow link. */
+    private static final long MAX_ANSWERED_PING_AGE_NANOS = 3 * ROUND_NANOS;
+
     /** Exceeds the payload of an ordinary Ethernet frame. */
     private static final int PING_PADDING_BYTES = 2048;
 
@@ -42,6 +45,7 @@ public final class NodeHealth {
     private final RpcChannel<HealthMessage> channel;
     private final SiteDistances distances;
     private final QueueProbe probe;
+    private final LoopDelayMeter loopDelayMeter;
     private final LongSupplier applyBacklogNanos;
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
@@ -69,6 +73,7 @@ public final class NodeHealth {
         this.transport = transport;
         this.distances = distances;
         this.probe = probe;
+        this.loopDelayMeter = new LoopDelayMeter(runtime);
         this.applyBacklogNanos = applyBacklogNanos;
         this.answeredPingNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
@@ -98,6 +103,10 @@ public final class NodeHealth {
         return probeNanos;
     }
 
+    public LoopDelayMeter getLoopDelayMeter() {
+        return loopDelayMeter;
+    }
+
     private void runRound() {
         long nowNanos = runtime.getNowNanos();
         noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
@@ -109,7 +118,11 @@ public final class NodeHealth {
         long backlogNanos = applyBacklogNanos.getAsLong();
         delayNanos = writeDelayNanos + backlogNanos;
 
-        if (!peerIds.isEmpty()) {
+        if (peerIds.isEmpty()) {
+            answeredPingNanos = nowNanos;
+            loopDelayMeter.recordPeerDelay(0);
+        } else {
+            loopDelayMeter.recordOverduePing(nowNanos - answeredPingNanos - MAX_ANSWERED_PING_AGE_NANOS);
             judgeDelay(nowNanos, backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos);
             sendPings(nowNanos, peerIds);
         }
@@ -188,7 +201,9 @@ public final class NodeHealth {
     private void handleMessage(RpcEndpoint.Caller caller, HealthMessage message) {
         recordContact();
         switch (message) {
-            case HealthMessage.Ping _ -> channel.sendResponse(caller, new HealthMessage.PingReply(delayNanos));
+            case HealthMessage.Ping _ ->
+                channel.sendResponse(
+                        caller, new HealthMessage.PingReply(delayNanos, loopDelayMeter.getLocalDelayNanos()));
             case HealthMessage.SlowNotice _ ->
                 noticeNanosByNodeId.put(caller.route().nodeId(), runtime.getNowNanos());
         }
@@ -212,6 +227,7 @@ public final class NodeHealth {
         if (pingNanos - answeredPingNanos > 0) {
             answeredPingNanos = pingNanos;
             roundTripNanos = excessNanos;
+            loopDelayMeter.recordPeerDelay(reply.loopDelayNanos());
         } else if (pingNanos == answeredPingNanos) {
             roundTripNanos = Math.min(roundTripNanos, excessNanos);
         }

@@ -206,6 +206,7 @@ final class Shard {
 
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {
             publishLoad();
+            health.getLoopDelayMeter().takeSample();
             diskAdmission.handleTick();
             if (runtime.shardIndex() == 0) {
                 RaftLog log = environment.raftLog();
@@ -213,6 +214,7 @@ final class Shard {
             }
             coordinator.retainReplacedValues(environment.baseStore());
         });
+        health.getLoopDelayMeter().setListener(coordinator::recordLoopDelay);
         raftHost.setLeadershipListener(coordinator::announceLeadership);
         long changeLogBytes = options.changeLogMaxBytes() / runtime.shardCount();
         runtime.loop()

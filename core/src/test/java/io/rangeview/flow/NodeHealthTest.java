@@ -49,7 +49,7 @@ class NodeHealthTest {
                 HealthMessage.class,
                 (caller, _) -> peer.schedule(
                         Duration.ofSeconds(1).toNanos(),
-                        () -> channel.sendResponse(caller, new HealthMessage.PingReply(0))));
+                        () -> channel.sendResponse(caller, new HealthMessage.PingReply(0, 0))));
 
         simulator.runFor(Duration.ofSeconds(5));
 

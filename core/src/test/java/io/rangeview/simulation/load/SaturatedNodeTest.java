@@ -47,7 +47,6 @@ final class SaturatedNodeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed view reads]")
     void serialViewReadsAreAnsweredDuringABulkLoad() {
         ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR);
         startWriters(cluster, 32, 20);
@@ -58,7 +57,6 @@ final class SaturatedNodeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed view reads]")
     void viewReadsAreAnsweredIfANodeDiesWhileAnotherIsSlow() {
         ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR / 10);
         cluster.getMachine(1).getProcess().getProcessor().setCostFactor(COST_FACTOR);
@@ -71,7 +69,6 @@ final class SaturatedNodeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed view reads]")
     void viewReadsAreAnsweredDuringAndAfterThePartitionOfOneNode() {
         for (int seed = 1; seed <= SEED_COUNT && failureCount == 0; seed++) {
             ShipmentCluster cluster = createCluster(seed, RANGE_COUNT, COST_FACTOR - 20);
@@ -152,6 +149,16 @@ final class SaturatedNodeTest {
         writeSteadily(createCluster(1, RANGE_COUNT, COST_FACTOR), 3);
 
         assertThat(failureCount).as("failed writes").isZero();
+    }
+
+    @Test
+    void aColdClusterThatGetsTwiceItsCapacityAtOnceKeepsAcknowledgingWrites() {
+        ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR / 2);
+
+        writeSteadily(cluster, 3);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(writeCount - failureCount).as("acknowledged writes").isGreaterThan(writeCount * 3 / 10);
     }
 
     private void writeUntilJobsEnd(ShipmentCluster cluster) {

@@ -1,0 +1,100 @@
+package io.rangeview.coordinator.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rangeview.flow.LoopDelayMeter;
+
+/**
+ * Limits the bytes of one shard's admitted writes that are on their way through the replicas, while the {@link LoopDelayMeter} shows
+ * saturated event loops. Not thread-safe. See journal/design/dispatch-window.md.
+ *
+ * <p>A heartbeat follows the entries before it, and a proof their view rows, so neither can overtake a dispatched write. The excess
+ * writes must therefore wait in the coordinator. There is no limit otherwise, because slow disks and links need many writes in flight.
+ */
+public final class DispatchWindow {
+    /** From this loop delay on, the window has a limit, which grows only slowly. */
+    static final long SATURATED_DELAY_NANOS = MILLISECONDS.toNanos(80);
+
+    /** Beyond this delay the limit shrinks. A lower one would shrink the batches, and refuse writes that end in time. */
+    static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(400);
+
+    /** Replaces both, so that the several round trips of a proof end within the wait of a serial view read. */
+    static final long MAX_SERIAL_DELAY_NANOS = MILLISECONDS.toNanos(40);
+
+    static final long MIN_LIMIT_BYTES = 16 << 10;
+
+    /** For how long a serial read lowers the delays, and a limit outlasts the saturation. */
+    static final long HOLD_NANOS = SECONDS.toNanos(5);
+
+    private static final int GROWTH_DIVISOR = 4;
+    private static final int SATURATED_GROWTH_DIVISOR = 8;
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    private long limitBytes = NO_LIMIT;
+    private long usedBytes;
+    private long delayNanos;
+    private boolean hasSerialReads;
+    private long lastSaturationNanos;
+    private long lastSerialReadNanos;
+
+    public void recordLoopDelay(long newDelayNanos, long nowNanos) {
+        delayNanos = newDelayNanos;
+        hasSerialReads &= nowNanos - lastSerialReadNanos < HOLD_NANOS;
+        if (isSaturated()) {
+            lastSaturationNanos = nowNanos;
+            if (limitBytes == NO_LIMIT || isDelayExcessive()) {
+                limitBytes = Math.clamp(usedBytes, MIN_LIMIT_BYTES, limitBytes);
+            }
+        } else if (nowNanos - lastSaturationNanos >= HOLD_NANOS && hasRoom()) {
+            limitBytes = NO_LIMIT;
+        }
+    }
+
+    /** Shrinks the limit at once, because the read cannot wait for several round trips. */
+    public void recordSerialRead(long nowNanos) {
+        lastSerialReadNanos = nowNanos;
+        hasSerialReads = true;
+        if (isSaturated()) {
+            lastSaturationNanos = nowNanos;
+            limitBytes = Math.clamp(usedBytes * MAX_SERIAL_DELAY_NANOS / delayNanos, MIN_LIMIT_BYTES, limitBytes);
+        }
+    }
+
+    public long getLoopDelayNanos() {
+        return delayNanos;
+    }
+
+    /** Returns whether any byte is free, so that a write larger than the limit can start too. */
+    public boolean hasRoom() {
+        return usedBytes < limitBytes;
+    }
+
+    public void addWrite(int weightBytes) {
+        usedBytes += weightBytes;
+    }
+
+    public void removeWrite(int weightBytes) {
+        usedBytes -= weightBytes;
+    }
+
+    /** Halves the limit in one round trip, or raises it. Call it before {@link #removeWrite}, unless the write was refused. */
+    public void recordOutcome(int weightBytes, boolean hasTimedOut) {
+        if (limitBytes == NO_LIMIT) {
+            return;
+        }
+        if (isDelayExcessive() || (hasTimedOut && isSaturated())) {
+            limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - weightBytes / 2);
+        } else if (usedBytes >= limitBytes / 2) {
+            limitBytes += weightBytes / (isSaturated() ? SATURATED_GROWTH_DIVISOR : GROWTH_DIVISOR);
+        }
+    }
+
+    private boolean isSaturated() {
+        return delayNanos > (hasSerialReads ? MAX_SERIAL_DELAY_NANOS : SATURATED_DELAY_NANOS);
+    }
+
+    private boolean isDelayExcessive() {
+        return delayNanos > (hasSerialReads ? MAX_SERIAL_DELAY_NANOS : MAX_DELAY_NANOS);
+    }
+}
