@@ -14,7 +14,6 @@ import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.Table;
 import io.rangeview.table.archive.ArchivedChange;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -61,20 +60,6 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                 .toList();
     }
 
-    /** A part that a range has applied after a column's drop lacks that column, and the archive does not hold its value. */
-    private RestoreSource checkDroppedColumns(BackupOptions options) {
-        for (Table table : new RestorePlan(schema, options).listSourceTables()) {
-            if (cuts.stream()
-                    .anyMatch(cut ->
-                            cut.droppedColumnCounts().getOrDefault(table.id(), 0) > table.countDroppedColumns())) {
-                throw BackupException.createInvalid("a logged batch was applied to " + table.getQualifiedName()
-                        + " only after a later ALTER TABLE ... DROP; choose a time before the outage that delayed it"
-                        + ", or restore other tables with --table");
-            }
-        }
-        return this;
-    }
-
     private static CompletableFuture<RestoreSource> findCuts(
             Driver driver, Manifest manifest, ArchiveSeries series, long transactionMicros, int iteration) {
         long timeMicros = driver.getOptions().restoreTimeMicros();
@@ -97,9 +82,8 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                                     : readSchema(driver, manifest, cuts)
                                             .thenCombine(
                                                     readRoles(driver, round),
-                                                    (schema, roles) -> new RestoreSource(
-                                                                    schema, roles, manifest.ranges(), cuts)
-                                                            .checkDroppedColumns(driver.getOptions()));
+                                                    (schema, roles) ->
+                                                            new RestoreSource(schema, roles, manifest.ranges(), cuts));
                         }));
     }
 

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param schemaVersion the schema that those entries need, or 0 for that of the backup
  * @param schemaFileName the first segment that ends with that version or a later one; null for version 0
  * @param cleanupDigestDeltas by table id: what the omitted cleanup steps have changed in the rows of the later entries
- * @param droppedColumnCounts by table id, in the last schema that the range applied between the prefix and a later entry of that table
  */
 public record RangeCut(
         String directory,
@@ -23,8 +22,7 @@ public record RangeCut(
         long maxTransactionMicros,
         long schemaVersion,
         @Nullable String schemaFileName,
-        Map<Integer, Long> cleanupDigestDeltas,
-        Map<Integer, Integer> droppedColumnCounts) {
+        Map<Integer, Long> cleanupDigestDeltas) {
     public boolean containsEntry(long index) {
         return index <= prefixIndex || laterIndexes.contains(index);
     }

@@ -4,7 +4,6 @@ import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.Table;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.row.Hashes;
@@ -38,7 +37,6 @@ final class CutSelector {
     private final Set<Integer> selectedTableIds = new HashSet<>();
     private final Set<WriteId> selectedDeleteIds = new HashSet<>();
     private final Map<Integer, Long> cleanupDigestDeltas = new TreeMap<>();
-    private final Map<Integer, Integer> droppedColumnCounts = new TreeMap<>();
 
     /** The images of the entry that is being read, last first. */
     private final List<ArchiveSegment.Element> entryElements = new ArrayList<>();
@@ -82,7 +80,9 @@ final class CutSelector {
         switch (first.change()) {
             case ArchivedChange.SchemaVersion change -> {
                 addCleanupDeltas();
-                addSchema(change, mayPrecedePrepare(first.timeMicros()));
+                if (mayPrecedePrepare(first.timeMicros())) {
+                    addSchema(change);
+                }
             }
             case ArchivedChange.Cleanup _ -> addCleanupDeltas();
             case ArchivedChange.TransactionPart part
@@ -143,18 +143,14 @@ final class CutSelector {
         }
     }
 
-    /** The selected rows lack the columns that {@code change} drops. If it {@code mayPrecedePrepare}, they may have one that it adds. */
-    private void addSchema(ArchivedChange.SchemaVersion change, boolean mayPrecedePrepare) {
+    /** The selected rows may have a column that {@code change} adds. */
+    private void addSchema(ArchivedChange.SchemaVersion change) {
         if (selectedTableIds.isEmpty()) {
             return;
         }
         Schema schema = change.decodeSchema();
         for (int tableId : selectedTableIds) {
-            Table table = schema.findStoredTable(tableId);
-            if (table != null) {
-                droppedColumnCounts.merge(tableId, table.countDroppedColumns(), Math::max);
-            }
-            if (mayPrecedePrepare && schema.getPlanVersion(tableId) == schema.version()) {
+            if (schema.getPlanVersion(tableId) == schema.version()) {
                 raiseBounds(change);
             }
         }
@@ -190,8 +186,7 @@ final class CutSelector {
                 maxTransactionMicros,
                 schemaVersion,
                 schemaFileName,
-                cleanupDigestDeltas,
-                droppedColumnCounts);
+                cleanupDigestDeltas);
     }
 
     private static long hashPartition(byte[] key) {

@@ -1,7 +1,5 @@
 package io.rangeview.table.apply;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.codec.DecodingException;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
@@ -21,7 +19,6 @@ import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.edit.MemoryCosts;
 import io.rangeview.table.edit.RowBuffer;
-import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.image.ImageAppender;
@@ -209,6 +206,7 @@ public final class BatchApplier {
             case Command.ExpireRows _ -> expireRows();
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
+        state.startDueSweeps();
         return outcome;
     }
 
@@ -232,14 +230,7 @@ public final class BatchApplier {
         recorder.getStreams().recordTruncations(oldSchema, newSchema);
         recorder.archiveChange(new ArchivedChange.SchemaVersion(
                 state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
-        for (int tableId : oldSchema.listSchemaTableIds()) {
-            BaseTable table = state.getSchema().findBaseTable(tableId);
-            int oldDroppedCount =
-                    requireNonNull(oldSchema.findBaseTable(tableId)).getDroppedColumnCount();
-            if (table != null && table.getDroppedColumnCount() > oldDroppedCount) {
-                state.setSweep(tableId, state.getKeyspace().getRowKeys(tableId));
-            }
-        }
+        state.addColumnDrops(oldSchema);
         if (state.getPosition().index() + 1 != postponedSweepIndex) {
             createCleaner().continueSweep();
         }

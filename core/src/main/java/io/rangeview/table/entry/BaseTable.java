@@ -32,6 +32,14 @@ public final class BaseTable {
         this.droppedColumnCount = table.countDroppedColumns();
     }
 
+    /** Returns a copy whose {@link #findColumn} also finds the dropped {@code columns}. */
+    BaseTable withStoredColumns(List<Column> columns) {
+        var copy = new BaseTable(table, planVersion, views, streamId);
+        System.arraycopy(columnsById, 0, copy.columnsById, 0, columnsById.length);
+        columns.forEach(column -> copy.columnsById[column.id()] = column);
+        return copy;
+    }
+
     public Table getTable() {
         return table;
     }
@@ -40,7 +48,7 @@ public final class BaseTable {
         return views;
     }
 
-    /** Returns null for a dropped column. */
+    /** Returns null for a dropped column, unless the range still stores it. */
     public @Nullable Column findColumn(int columnId) {
         return columnId < columnsById.length ? columnsById[columnId] : null;
     }

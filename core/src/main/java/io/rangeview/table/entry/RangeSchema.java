@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.image.ImageLog;
@@ -73,6 +74,15 @@ public final class RangeSchema {
                 new RangeSchema(SchemaCodec.decodeSchema(encodedSchema).shareTablesWith(similarSchema));
         rangeSchema.encodedSchema = encodedSchema;
         return rangeSchema;
+    }
+
+    /** Returns a copy in which writes keep and change the cells of the dropped {@code columns}. It has the same encoding. */
+    public RangeSchema withStoredColumns(int tableId, List<Column> columns) {
+        var copy = new RangeSchema(schema);
+        copy.encodedSchema = encodedSchema;
+        baseTablesById.forEachInt(
+                (id, table) -> copy.baseTablesById.put(id, id == tableId ? table.withStoredColumns(columns) : table));
+        return copy;
     }
 
     /** Returns the schema in the form of {@link SchemaCodec}. The caller must not change the array. */

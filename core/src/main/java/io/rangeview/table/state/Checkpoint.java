@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.protobuf.ProtobufMessage;
+import java.util.List;
 
 /**
  * The stored form of a {@link RangeState}: {@code [0x80][0x00][version:1][message]}. Each array is one part in its own
@@ -25,7 +26,8 @@ record Checkpoint(
         byte[] batchDecisions,
         byte[] rowBounds,
         byte[] attemptMarks,
-        byte[] intents)
+        byte[] intents,
+        List<DeferredColumnDrops.Drop> deferredDrops)
         implements ProtobufMessage {
     /** The entry format that was current when the encoding of a part last changed. A new part needs no new version. */
     static final int VERSION = 6;

@@ -1,5 +1,7 @@
 package io.rangeview.table.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.raft.AppliedPosition;
@@ -21,6 +23,7 @@ import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.edit.PendingDelete;
+import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.entry.SchemaCache;
@@ -30,6 +33,7 @@ import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,7 @@ public final class RangeState {
     private final AttemptMarks attemptMarks = new AttemptMarks();
     private final IntentTable intents = new IntentTable();
     private final BatchDecisions batchDecisions = new BatchDecisions();
+    private final DeferredColumnDrops deferredDrops = new DeferredColumnDrops();
     private final RowBounds rowBounds = new RowBounds();
     private final Int2ObjectHashMap<ImageLog.Boundary> imageLogEnds = new Int2ObjectHashMap<>();
 
@@ -134,7 +139,8 @@ public final class RangeState {
         state.rowBounds.readBounds(new ByteReader(checkpoint.rowBounds()));
         state.attemptMarks.readMarks(new ByteReader(checkpoint.attemptMarks()));
         state.intents.replayChanges(checkpoint.intents());
-        state.schema = RangeSchema.decodeSchema(encodedSchema);
+        state.deferredDrops.addDrops(checkpoint.deferredDrops());
+        state.schema = state.deferredDrops.extendSchema(RangeSchema.decodeSchema(encodedSchema));
         return state;
     }
 
@@ -155,7 +161,8 @@ public final class RangeState {
                 batchDecisions.toBytes(),
                 rowBounds.toBytes(),
                 attemptMarks.toBytes(),
-                intents.encodeState());
+                intents.encodeState(),
+                deferredDrops.listDrops());
         return checkpoint.encodeCheckpoint();
     }
 
@@ -205,7 +212,7 @@ public final class RangeState {
     /** Shares this and later schemas with the other ranges that use {@code cache}. */
     public void useSchemaCache(SchemaCache cache) {
         schemaCache = cache;
-        schema = cache.getRangeSchema(schema.getSchema());
+        schema = deferredDrops.extendSchema(cache.getRangeSchema(schema.getSchema()));
     }
 
     /** Returns temporary space for the thread that applies entries. */
@@ -342,6 +349,38 @@ public final class RangeState {
         rowBounds.removeDroppedTables(newSchema);
         isSchemaStored = false;
         needsCheckpoint = true;
+    }
+
+    /** Notes the columns that the current entry has dropped since {@code oldSchema}. {@link #startDueSweeps} removes their cells. */
+    public void addColumnDrops(RangeSchema oldSchema) {
+        for (int tableId : oldSchema.listSchemaTableIds()) {
+            BaseTable table = schema.findBaseTable(tableId);
+            if (table != null) {
+                deferredDrops.addDrop(
+                        requireNonNull(oldSchema.findBaseTable(tableId)).getTable(),
+                        table.getTable(),
+                        position.index() + 1);
+            }
+        }
+        deferredDrops.removeDueDrops(schema.getSchema(), intents).forEach(this::startSweep);
+        schema = deferredDrops.extendSchema(schema);
+    }
+
+    /** Starts the sweeps of the {@link DeferredColumnDrops} whose earlier parts are gone. */
+    public void startDueSweeps() {
+        List<Integer> tableIds =
+                deferredDrops.isEmpty() ? List.of() : deferredDrops.removeDueDrops(schema.getSchema(), intents);
+        if (!tableIds.isEmpty()) {
+            tableIds.forEach(this::startSweep);
+            useSchemaCache(schemaCache);
+            needsCheckpoint = true;
+        }
+    }
+
+    private void startSweep(int tableId) {
+        if (schema.findBaseTable(tableId) != null) {
+            setSweep(tableId, keyspace.getRowKeys(tableId));
+        }
     }
 
     /** Returns the format of the entry that is being applied. It is not stored. */

@@ -8,6 +8,7 @@ import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
+import java.util.List;
 
 /** Converts a checkpoint of the formats 1 to 4, which releases up to 0.3.0 wrote. The range's next checkpoint replaces it. */
 final class UnversionedCheckpoint {
@@ -69,6 +70,7 @@ final class UnversionedCheckpoint {
                 batchDecisions.toBytes(),
                 rowBounds.toBytes(),
                 new AttemptMarks().toBytes(),
-                new IntentTable().encodeState());
+                new IntentTable().encodeState(),
+                List.of());
     }
 }

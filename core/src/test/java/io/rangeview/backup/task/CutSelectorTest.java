@@ -65,7 +65,7 @@ class CutSelectorTest {
     }
 
     @Test
-    void reportsColumnDropBeforeStalledPartWithoutTakingItsSchemaOrRows() {
+    void takesOnlyDigestDeltasOfSchemaEntryBeforeStalledPart() {
         Table table = Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.DEPOT), 0);
         byte[] schema = new RangeSchema(new Schema(9, List.of(), List.of(table), 2)).getEncodedSchema();
         addEntry(LATE, createRow(1, 2));
@@ -77,7 +77,6 @@ class CutSelectorTest {
         assertThat(cut.schemaVersion()).isZero();
         assertThat(cut.laterIndexes()).containsExactly(3L);
         assertThat(cut.cleanupDigestDeltas()).isEqualTo(Map.of(table.id(), ROW_DIGEST_DELTA));
-        assertThat(cut.droppedColumnCounts()).isEqualTo(Map.of(table.id(), 1));
     }
 
     private void addEntry(long timeMicros, ArchivedChange... changes) {

@@ -25,7 +25,6 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Arrays;
@@ -51,7 +50,6 @@ class StalledBatchRestoreTest {
             .orElseThrow();
 
     @Test
-    @ExpectedFailure(message = "freight.shipments only after a later ALTER TABLE")
     void restoresValueOfBatchThatWasAppliedAfterLaterColumnDrop() {
         startArchive(cluster);
         stallBatches(BATCH_UPSERT);
@@ -62,6 +60,28 @@ class StalledBatchRestoreTest {
         int expectedHash = Arrays.hashCode(new byte[1]);
         assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.MANIFEST))
                 .containsExactly(expectedHash, expectedHash);
+    }
+
+    @Test
+    void restoresDroppedCellThatStalledBatchLeftUnchangedAndSweepsItAfterRestart() {
+        cluster.waitFor(cluster.startWrite(
+                cluster.getMachine(0), stalledId, List.of(createUpsert(BATCH_STOP, INITIAL_DRIVER, 5000))));
+        startArchive(cluster);
+        stallBatches(new RowOperation.Upsert(
+                List.of(Values.encodeInt(BATCH_STOP)),
+                false,
+                List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(BATCH_DRIVER)))));
+        long timeMicros = markTime(cluster);
+        dropManifestColumn();
+        cluster.runFor(Duration.ofMinutes(2));
+        cluster.getMachines().forEach(Machine::stop);
+        cluster.getMachines().forEach(Machine::start);
+        finishBatches();
+
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.MANIFEST))
+                .containsExactlyInAnyOrder(Arrays.hashCode(new byte[1]), Arrays.hashCode(new byte[5000]));
+        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.MANIFEST))
+                .containsOnlyNulls();
     }
 
     @Test
