@@ -6,6 +6,9 @@ import io.rangeview.backup.task.Task;
 import io.rangeview.backup.task.TaskResult;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to open a snapshot of every range such that each logged batch is in all of them or in none. Each round
@@ -69,34 +73,54 @@ final class BackupCut {
         return nodeIdsByRange.get(range);
     }
 
-    /** Returns the metadata whose schema the snapshots have, unless it changed during round 3. */
+    /**
+     * Returns metadata that is at least as new as every snapshot. Its schema fits them all, because ids of tables and columns are never
+     * reused: a snapshot that lacks one precedes all writes to it.
+     */
     CompletableFuture<ClusterMetadata> openSnapshots() {
-        return synchronizeSchema(-1)
-                .thenCompose(metadata -> runOnAllMembers(new Task.HoldBatches(id, timeoutFactor))
-                        .thenCompose(_ -> drainRanges(timeoutFactor))
-                        .thenAccept(this::assignRanges)
-                        // Draining takes seconds on saturated nodes.
-                        .thenCompose(_ -> synchronizeSchema(metadata.schema().version())))
-                .thenCompose(metadata -> runRound(
-                                nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of())))
-                        .thenRun(() -> timeMicros = driver.getClusterTimeMicros())
-                        .thenCompose(_ -> checkBatchLogs())
-                        .thenRun(history::recordSuccess)
-                        .thenApply(_ -> metadata))
+        return driver.refreshMetadata()
+                .thenCompose(oldMetadata -> driver.steps()
+                        .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
+                        .thenCompose(_ -> runRounds())
+                        .thenCompose(_ -> driver.refreshMetadata())
+                        .thenApply(metadata -> {
+                            checkSnapshotsFitSchema(oldMetadata, metadata);
+                            timeMicros = driver.getClusterTimeMicros();
+                            return metadata;
+                        }));
+    }
+
+    private CompletableFuture<Void> runRounds() {
+        return runOnAllMembers(new Task.HoldBatches(id, timeoutFactor))
+                .thenCompose(_ -> drainRanges(timeoutFactor))
+                .thenAccept(this::assignRanges)
+                .thenCompose(_ ->
+                        runRound(nodeId -> new Task.OpenSnapshots(id, rangesByNodeId.getOrDefault(nodeId, List.of()))))
+                .thenCompose(_ -> checkBatchLogs())
+                .thenRun(history::recordSuccess)
                 .whenComplete((_, _) -> {
                     var _ = runOnAllMembers(new Task.ReleaseBatches(id));
                 });
     }
 
-    /** Returns the latest metadata once all ranges have its schema. They are known to have {@code synchronizedVersion}. */
-    private CompletableFuture<ClusterMetadata> synchronizeSchema(long synchronizedVersion) {
-        return driver.steps()
-                .awaitResult(driver.getDatabase().refreshMetadata())
-                .thenCompose(metadata -> metadata.schema().version() == synchronizedVersion
-                        ? CompletableFuture.completedFuture(metadata)
-                        : driver.steps()
-                                .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
-                                .thenApply(_ -> metadata));
+    /** Ends the attempt after a schema change that states something about the stored rows, which an earlier snapshot may contradict. */
+    private static void checkSnapshotsFitSchema(ClusterMetadata oldMetadata, ClusterMetadata metadata) {
+        boolean hasUpgradedTable = metadata.schema().tables().stream().anyMatch(table -> {
+            Table oldTable = oldMetadata.schema().findStoredTable(table.id());
+            return oldTable != null && oldTable.formatVersion() != table.formatVersion();
+        });
+        boolean hasRestoredTable = metadata.jobs().stream()
+                .anyMatch(job -> hasPublishedTables(job) && !hasPublishedTables(oldMetadata.findJob(job.id())));
+        if (hasUpgradedTable
+                || hasRestoredTable
+                || metadata.schema().isArchived() != oldMetadata.schema().isArchived()) {
+            throw BackupException.createUnavailable(
+                    "a restore, an upgrade or a continuous backup changed the schema while the snapshots were opened");
+        }
+    }
+
+    private static boolean hasPublishedTables(@Nullable Job job) {
+        return job != null && job.getKind() == JobKind.RESTORE && job.phase() > RestorePhases.PUBLISH_PHASE;
     }
 
     /** Returns answers that have a drained replica of every range. A batch leaves its log one commit after its client's answer. */

@@ -86,10 +86,7 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
     }
 
     private CompletableFuture<?> finishBackup(Manifest manifest) {
-        if (manifest.ranges().stream()
-                .anyMatch(image -> image.schemaVersion() != manifest.schema().version())) {
-            throw cutHistory.recordSchemaChange();
-        }
+
         String name = Manifest.getFileName(driver.getOptions().backupName());
         return checkFiles(manifest, 0)
                 .thenCompose(_ -> driver.steps().runOnWorker(() -> BackupFile.encodeJson(name, manifest)))

@@ -4,29 +4,18 @@ import io.rangeview.backup.format.BackupException;
 import java.util.Collections;
 import java.util.Map;
 
-/** Counts the consecutive {@link BackupCut}s that logged batches or schema changes made fail, to lengthen the next one or to fail the job. */
+/** Counts the consecutive {@link BackupCut}s that logged batches made fail, to lengthen the next one or to fail the job. */
 final class CutHistory {
     private static final int MAX_FAILURE_COUNT = 40;
     private static final int MAX_DOUBLING_COUNT = 3;
 
     private int failureCount;
     private int timeoutCount;
-    private int schemaChangeCount;
     private Map<Integer, Long> previousBatchIndexes = Map.of();
 
     /** Returns the factor for the timeouts of the next cut. It doubles from the second failure on. */
     int getTimeoutFactor() {
         return 1 << Math.clamp(timeoutCount - 1L, 0, MAX_DOUBLING_COUNT);
-    }
-
-    /** Returns the exception that ends a cut whose snapshots have another schema version than its manifest. */
-    BackupException recordSchemaChange() {
-        String cause = "the schema changed while the snapshots were opened";
-        schemaChangeCount++;
-        return schemaChangeCount < MAX_FAILURE_COUNT
-                ? BackupException.createUnavailable(cause)
-                : BackupException.createInvalid("in " + schemaChangeCount + " attempts, " + cause
-                        + "; send fewer schema statements during the backup");
     }
 
     /** Keeps the timeouts that the cut has needed, for the next one if a schema change or a failure discards it. */
@@ -35,7 +24,6 @@ final class CutHistory {
         previousBatchIndexes = Map.of();
     }
 
-    /** Keeps the count of schema changes, which are detected after the snapshots have opened. */
     void clearFailures() {
         failureCount = 0;
         timeoutCount = 0;

@@ -64,6 +64,10 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
         return steps.awaitResult(getStorage().listFiles(getOptions().location(), directory));
     }
 
+    CompletableFuture<ClusterMetadata> refreshMetadata() {
+        return steps.awaitResult(getDatabase().refreshMetadata());
+    }
+
     long getClusterTimeMicros() {
         return getDatabase()
                 .findClusterTimeMicros()

@@ -29,6 +29,8 @@ import java.util.function.UnaryOperator;
  * The metadata drops the staged tables if the job fails or is cancelled.
  */
 record RestorePhases(Driver driver) {
+    static final int PUBLISH_PHASE = 2;
+
     private static final long BUILD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     CompletableFuture<?> runPhase() {
@@ -37,7 +39,7 @@ record RestorePhases(Driver driver) {
             return switch (driver.job().phase()) {
                 case 0 -> verifyRanges(source, plan);
                 case 1 -> loadRanges(source, plan);
-                case 2 -> driver.steps().repeatStep(() -> publishTables(source, plan));
+                case PUBLISH_PHASE -> driver.steps().repeatStep(() -> publishTables(source, plan));
                 default -> awaitViews(plan);
             };
         });
@@ -63,7 +65,7 @@ record RestorePhases(Driver driver) {
                     plan.checkConflicts(schema);
                     return plan.stageTables(schema, driver.job().id());
                 })
-                .thenCompose(_ -> refreshMetadata())
+                .thenCompose(_ -> driver.refreshMetadata())
                 .thenCompose(metadata -> {
                     Schema schema = metadata.schema();
                     Map<Integer, Integer> tableIds =
@@ -83,7 +85,7 @@ record RestorePhases(Driver driver) {
 
     /** Yields whether a concurrent schema change requires another attempt. */
     private CompletableFuture<Boolean> publishTables(RestoreSource source, RestorePlan plan) {
-        return refreshMetadata().thenCompose(metadata -> {
+        return driver.refreshMetadata().thenCompose(metadata -> {
             long oldVersion = metadata.schema().version();
             Schema schema = plan.publishTables(metadata.schema(), driver.job().id());
             if (schema.version() == oldVersion) {
@@ -95,7 +97,7 @@ record RestorePhases(Driver driver) {
                     driver.getOptions().table() == null ? source.listRoles(schema) : List.of());
             return driver.steps()
                     .awaitResult(driver.getDatabase().submitRoleCommand(command))
-                    .thenCompose(result -> refreshMetadata().thenApply(newMetadata -> {
+                    .thenCompose(result -> driver.refreshMetadata().thenApply(newMetadata -> {
                         if (!result.isAccepted() && newMetadata.schema().version() == oldVersion) {
                             throw BackupException.createInvalid(result.message());
                         }
@@ -110,10 +112,6 @@ record RestorePhases(Driver driver) {
                 .thenCompose(_ -> driver.steps()
                         .repeatStep(() ->
                                 driver.steps().awaitDelay(BUILD_POLL_NANOS).thenApply(_ -> isBuilding(plan))));
-    }
-
-    private CompletableFuture<ClusterMetadata> refreshMetadata() {
-        return driver.steps().awaitResult(driver.getDatabase().refreshMetadata());
     }
 
     private boolean isBuilding(RestorePlan plan) {

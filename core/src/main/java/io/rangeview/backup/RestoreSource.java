@@ -111,7 +111,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
     private static CompletableFuture<Schema> readSchema(Driver driver, Manifest manifest, List<RangeCut> cuts) {
         RangeCut cut = Collections.max(cuts, Comparator.comparingLong(RangeCut::schemaVersion));
         String name = cut.schemaFileName();
-        if (name == null) {
+        if (name == null || cut.schemaVersion() <= manifest.schema().version()) {
             return completedFuture(manifest.schema());
         }
         return driver.getStorage()

@@ -12,19 +12,6 @@ final class CutHistoryTest {
     private final CutHistory history = new CutHistory();
 
     @Test
-    void failsJobAfterRepeatedSchemaChangesAlthoughTheSnapshotsOpen() {
-        for (int count = 1; count < 40; count++) {
-            assertThat(history.recordSchemaChange().getKind()).isEqualTo(BackupException.Kind.UNAVAILABLE);
-            history.recordSuccess();
-        }
-
-        BackupException failure = history.recordSchemaChange();
-
-        assertThat(failure.getKind()).isEqualTo(BackupException.Kind.INVALID);
-        assertThat(failure).hasMessageContaining("schema statements");
-    }
-
-    @Test
     void doublesTimeoutsUpToTheLimitWhileBatchesFinish() {
         List<Integer> factors = new ArrayList<>();
         for (long index = 0; index < 5; index++) {

@@ -28,9 +28,11 @@ final class BackupLimitsTest {
     private static final int KEY_BYTES = 20_000;
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 2);
+    private boolean isChangingSchema = true;
 
     @Test
-    void backupFailsIfTheSchemaChangesDuringEveryCut() {
+    void backupEndsAlthoughTheSchemaChangesDuringEveryCut() {
+        cluster.writeRows(cluster.getMachine(0), 10, 1, 10);
         long jobId = startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
         for (int clientIndex = 0; clientIndex < 4; clientIndex++) {
             changeSchemaRepeatedly();
@@ -42,8 +44,10 @@ final class BackupLimitsTest {
 
         Job job = awaitJob(cluster, jobId);
 
-        assertThat(job.state()).isEqualTo(JobState.FAILED);
-        assertThat(job.failure()).contains("send fewer schema statements");
+        assertThat(job.state()).as(job.failure()).isEqualTo(JobState.DONE);
+        isChangingSchema = false;
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        assertThat(listRows(cluster, "copy")).hasSize(10);
     }
 
     @Test
@@ -67,6 +71,9 @@ final class BackupLimitsTest {
     }
 
     private void changeSchemaRepeatedly() {
+        if (!isChangingSchema) {
+            return;
+        }
         cluster.call(
                         cluster.getMachine(0),
                         node -> node.getDatabase()
