@@ -183,8 +183,32 @@ class BackupIT {
                 DROP TYPE typed.route;
                 CREATE TYPE typed.route (points text);
                 CREATE TABLE typed.tours (id int PRIMARY KEY, route route)""");
-        runCommand("undrop", "--table=typed.tours").assertFailure(1, "already exists with other fields");
+        runCommand("undrop", "--table=typed.tours").assertFailure(1, "has other columns now");
+        runCommand("undrop", "--table=typed.tours", "--as=typed.former").assertSuccess();
+        assertThat(session.execute("SELECT toJson(route) FROM typed.former")
+                        .one()
+                        .getString(0))
+                .contains("\"east\": 5");
         session.execute("DROP KEYSPACE typed");
+    }
+
+    @Test
+    void undropsTableWhosePartitionKeyTypeHasGainedField() throws Exception {
+        executeScript("""
+                CREATE KEYSPACE keyed WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+                CREATE TYPE keyed.point (x int);
+                CREATE TYPE keyed.route (points frozen<list<point>>);
+                CREATE TABLE keyed.tours (route frozen<route> PRIMARY KEY, driver int);
+                INSERT INTO keyed.tours (route, driver) VALUES ({points: [{x: 5}]}, 7);
+                DROP TABLE keyed.tours;
+                ALTER TYPE keyed.point ADD y int""");
+
+        assertThat(runCommand("undrop", "--table=keyed.tours").assertSuccess().output())
+                .contains("keyed.point_old, keyed.route_old");
+
+        assertThat(formatRows(session, "SELECT driver FROM keyed.tours WHERE route = {points: [{x: 5}]}"))
+                .containsExactly("[driver:7]");
+        session.execute("DROP KEYSPACE keyed");
     }
 
     @Test

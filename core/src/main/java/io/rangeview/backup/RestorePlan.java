@@ -9,6 +9,7 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Removal;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.StagedTables;
 import io.rangeview.schema.Table;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schema changes of a restore. The first adds {@link StagedTables}, each named after its id in the backup. The second
@@ -45,6 +47,10 @@ public final class RestorePlan {
             throw createInvalid("the backup has no table " + options.table() + "; its tables are "
                     + tables.stream().map(Table::getQualifiedName).toList());
         }
+    }
+
+    RestorePlan(Removal removal, BackupOptions options) {
+        this(Schema.EMPTY.withContent(List.of(removal.keyspace()), removal.tables()), options);
     }
 
     List<Table> listSourceTables() {
@@ -181,10 +187,8 @@ public final class RestorePlan {
                 if (existingType == null) {
                     types.add(type);
                 } else {
-                    existingTypes.add(checkFields(existingType, type));
-                    if (existingType.fieldTypes().size() > type.fieldTypes().size()) {
-                        checkAddedFields(existingType, restored);
-                    }
+                    checkExistingType(existingType, type, restored);
+                    existingTypes.add(existingType);
                 }
             }
             keyspaces.put(keyspace.name(), keyspace.withUserTypes(types));
@@ -194,6 +198,32 @@ public final class RestorePlan {
             newSchema = newSchema.withUserType(type);
         }
         return newSchema;
+    }
+
+    /** Returns a type of the source whose name has a definition in {@code schema} that the restored tables cannot use. */
+    @Nullable
+    UserType findConflictingType(Schema schema) {
+        for (Keyspace restored : listRestoredKeyspaces()) {
+            Keyspace keyspace = requireNonNullElse(schema.findKeyspace(restored.name()), restored);
+            for (UserType type : restored.userTypes()) {
+                try {
+                    checkExistingType(requireNonNullElse(keyspace.findUserType(type.name()), type), type, restored);
+                } catch (BackupException _) {
+                    return type;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void checkExistingType(UserType existingType, UserType restoredType, Keyspace restored) {
+        int fieldCount = restoredType.fieldTypes().size();
+        if (!listFields(existingType, fieldCount).equals(listFields(restoredType, fieldCount))) {
+            throw createInvalid("type " + existingType.getQualifiedName() + " already exists with other fields");
+        }
+        if (existingType.fieldTypes().size() > fieldCount) {
+            checkAddedFields(existingType, restored);
+        }
     }
 
     /** Applies the checks of the {@code ALTER TYPE} that would give the restored tables and types {@code existingType}. */
@@ -232,14 +262,6 @@ public final class RestorePlan {
     private static boolean usesType(Table table, UserType type) {
         UserType emptyType = new UserType(type.keyspace(), type.name(), List.of(), List.of(), false);
         return !table.withUserType(emptyType).getColumns().equals(table.getColumns());
-    }
-
-    private static UserType checkFields(UserType existingType, UserType restoredType) {
-        int fieldCount = restoredType.fieldTypes().size();
-        if (!listFields(existingType, fieldCount).equals(listFields(restoredType, fieldCount))) {
-            throw createInvalid("type " + existingType.getQualifiedName() + " already exists with other fields");
-        }
-        return existingType;
     }
 
     private static List<List<String>> listFields(UserType type, int maxCount) {

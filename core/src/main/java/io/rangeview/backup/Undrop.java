@@ -34,8 +34,9 @@ public record Undrop(Database database, CommandOrigin origin) {
      *
      * @param tables the qualified names of the tables that are back
      * @param displacedTable the table with the rows that were written to an empty successor while it was being replaced, if there are any
+     * @param renamedTypes as {@link RetainedTypes#newTypeNames}
      */
-    public record Result(List<String> tables, @Nullable String displacedTable) {}
+    public record Result(List<String> tables, @Nullable String displacedTable, List<String> renamedTypes) {}
 
     /** Undoes the latest {@code DROP KEYSPACE} of {@code keyspace}. */
     public CompletableFuture<Result> undropKeyspace(String keyspace) {
@@ -48,8 +49,7 @@ public record Undrop(Database database, CommandOrigin origin) {
             List<String> names = removal.listBaseTables().stream()
                     .map(Table::getQualifiedName)
                     .toList();
-            return database.changeSchema(schema -> publishTables(schema, removal, null, null, schema.tables()), origin)
-                    .thenApply(_ -> new Result(names, null));
+            return undropTables(metadata.schema(), removal, createOptions(null, null), names);
         });
     }
 
@@ -64,18 +64,29 @@ public record Undrop(Database database, CommandOrigin origin) {
             Table table = requireNonNull(removal.findBaseTable(name));
             Table successor = metadata.schema().findTable(table.keyspace(), table.name());
             if (successor != null && name.equals(targetName)) {
-                if (!hasSameColumns(metadata.schema(), table, successor)) {
+                var plan = new RestorePlan(removal, new BackupOptions("", "", name, null, true));
+                if (plan.findConflictingType(metadata.schema()) != null
+                        || !hasSameColumns(metadata.schema(), table, successor)) {
                     throw createSuccessorConflict(table, "has other columns now");
                 }
                 return replaceSuccessor(removal, table, successor);
             }
-            return database.changeSchema(
-                            schema -> publishTables(schema, removal, name, targetName, schema.tables()), origin)
-                    .thenApply(_ -> new Result(List.of(targetName), null));
+            return undropTables(metadata.schema(), removal, createOptions(name, targetName), List.of(targetName));
         });
     }
 
-    /** Ids differ if columns were added or dropped. {@link RestorePlan} checks that the current user types fit the retained values. */
+    private CompletableFuture<Result> undropTables(
+            Schema currentSchema, Removal removal, BackupOptions options, List<String> names) {
+        RetainedTypes types = RetainedTypes.resolveConflicts(removal, options, currentSchema);
+        return database.changeSchema(schema -> publishTables(schema, types.removal(), options, schema.tables()), origin)
+                .thenApply(_ -> new Result(names, null, types.newTypeNames()));
+    }
+
+    private static BackupOptions createOptions(@Nullable String name, @Nullable String targetName) {
+        return new BackupOptions("", "", name, targetName, false);
+    }
+
+    /** Ids differ if columns were added or dropped. */
     private static boolean hasSameColumns(Schema schema, Table retainedTable, Table successor) {
         Table table = retainedTable;
         for (UserType type :
@@ -105,9 +116,9 @@ public record Undrop(Database database, CommandOrigin origin) {
                 })
                 .thenCompose(_ -> hasRows(displaced))
                 .thenCompose(hasRows -> hasRows
-                        ? completedFuture(new Result(names, displaced.getQualifiedName()))
+                        ? completedFuture(new Result(names, displaced.getQualifiedName(), List.of()))
                         : database.changeSchema(schema -> schema.withTables(listOtherTables(schema, displaced)))
-                                .thenApply(_ -> new Result(names, null)));
+                                .thenApply(_ -> new Result(names, null, List.of())));
     }
 
     /** The retained rows get the options and views of {@code successor}. */
@@ -124,8 +135,7 @@ public record Undrop(Database database, CommandOrigin origin) {
         return publishTables(
                 schema,
                 new Removal(removal.cause(), removal.keyspace(), tables, removal.timeMillis()),
-                table.getQualifiedName(),
-                null,
+                createOptions(table.getQualifiedName(), null),
                 otherTables);
     }
 
@@ -141,11 +151,8 @@ public record Undrop(Database database, CommandOrigin origin) {
     }
 
     private static Schema publishTables(
-            Schema schema,
-            Removal removal,
-            @Nullable String name,
-            @Nullable String targetName,
-            List<Table> otherTables) {
+            Schema schema, Removal removal, BackupOptions options, List<Table> otherTables) {
+        String name = options.table();
         Map<Integer, Integer> storedIds = new HashMap<>();
         for (Table table :
                 name == null ? removal.listBaseTables() : List.of(requireNonNull(removal.findBaseTable(name)))) {
@@ -155,9 +162,7 @@ public record Undrop(Database database, CommandOrigin origin) {
             }
             storedIds.put(table.id(), table.id());
         }
-        var source = new Schema(0, List.of(removal.keyspace()), removal.tables(), schema.nextTableId());
-        return new RestorePlan(source, new BackupOptions("", "", name, targetName, false))
-                .publishTables(schema, storedIds, otherTables);
+        return new RestorePlan(removal, options).publishTables(schema, storedIds, otherTables);
     }
 
     /** Returns all tables but {@code baseTable} and its views. */

@@ -3,6 +3,7 @@ package io.rangeview.schema;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +53,17 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
         List<String> fieldNames =
                 newType.fieldNames().subList(0, type.fieldNames().size());
         var renamedType = new UserType(type.keyspace(), type.name(), fieldNames, type.fieldTypes(), false);
+        return mapTypes(other -> other.withUserType(renamedType));
+    }
+
+    /** Applies {@code mapper} to the types of all columns, and to the keyspace's user types, for which it must return user types. */
+    public Removal mapTypes(UnaryOperator<CqlType> mapper) {
         return new Removal(
                 cause,
                 keyspace.withUserTypes(keyspace.userTypes().stream()
-                        .map(other -> other.withUserType(renamedType))
+                        .map(type -> (UserType) mapper.apply(type))
                         .toList()),
-                tables.stream().map(table -> table.withUserType(renamedType)).toList(),
+                tables.stream().map(table -> table.mapTypes(mapper)).toList(),
                 timeMillis);
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,15 +220,19 @@ public record Table(
 
     /** Returns this table with {@code newType} as the definition of every user type that has its name. */
     public Table withUserType(UserType newType) {
+        return mapTypes(type -> type.withUserType(newType));
+    }
+
+    Table mapTypes(UnaryOperator<CqlType> mapper) {
         Table table = withColumns(getColumns().stream()
-                .map(column -> column.withType(column.type().withUserType(newType)))
+                .map(column -> column.withType(mapper.apply(column.type())))
                 .toList());
         if (view == null) {
             return table;
         }
         return table.withView(view.withFilters(
                 view.filters().stream()
-                        .map(filter -> filter.withType(filter.type().withUserType(newType)))
+                        .map(filter -> filter.withType(mapper.apply(filter.type())))
                         .toList(),
                 view.whereClause()));
     }

@@ -64,6 +64,11 @@ public final class UndropCommand extends BaseCommand {
         }
         UndropResponse response = node.undropTables(request);
         getOutput().println("Brought back the rows of " + String.join(", ", response.tables()) + ".");
+        if (!response.renamedTypes().isEmpty()) {
+            getOutput()
+                    .println("Their user types have changed since, so they use the former definitions as "
+                            + String.join(", ", response.renamedTypes()) + ".");
+        }
         if (response.displacedTable() != null) {
             getOutput()
                     .println("WARNING: rows that were written during the undrop are in " + response.displacedTable()

@@ -54,7 +54,8 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
                 table == null
                         ? undrop.undropKeyspace(requireNonNull(request.keyspace()))
                         : undrop.undropTable(table, requireNonNullElse(request.targetTable(), table)));
-        return new UndropResponse(result.tables(), listBuildJobIds(result.tables()), result.displacedTable());
+        return new UndropResponse(
+                result.tables(), listBuildJobIds(result.tables()), result.displacedTable(), result.renamedTypes());
     }
 
     UndropResponse releaseTables(UndropRequest request) {
@@ -76,7 +77,7 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
                         schema -> Removals.releaseTables(schema, tableIds),
                         MetadataAccess.ORIGIN.orElse(CommandOrigin.INTERNAL)));
         return new UndropResponse(
-                tables.stream().map(Table::getQualifiedName).distinct().toList(), List.of(), null);
+                tables.stream().map(Table::getQualifiedName).distinct().toList(), List.of(), null, List.of());
     }
 
     private List<Long> listBuildJobIds(List<String> tableNames) {
