@@ -10,6 +10,7 @@ Both were final, and a restore lost the writes since the backup. Both only remov
 | A successor with the name | Replace it if it is empty. It is renamed first and checked again, so a racing write is kept | Merging, which copies all rows |
 | A renamed field of a user type | `ALTER TYPE` renames it in the retained tables too | Matching fields by position at the undrop, which would accept another type of the same name |
 | A type that no longer fits, as with a new field in a partition key | The former definition comes back as `T_old` | Refusing the `ALTER TYPE` while rows are retained, or the undrop. Padding the keys would move rows between ranges |
+| A coordinator without a cluster time | The metadata leader sets the removal's time once it has one | The coordinator's wall clock, as at first: one that was a day behind had the rows released at once |
 | Views | Built again | Retaining them, which needs feeds for expiry |
 | A full disk | Release from the level `NEARLY_FULL` on | Releasing at the first refusal, because the space takes seconds to return |
 

@@ -102,14 +102,27 @@ public final class RemovalMonitor {
         CompletableFuture<?> release = expiredRemovals.isEmpty()
                 ? releaseRemovals(selectRemovalsForSpace(metadata), "the disk is nearly full")
                 : releaseRemovals(expiredRemovals, "undrop_retention has passed");
-        return steps.awaitResult(release.handle((_, _) -> true))
+        return steps.awaitResult(
+                        release.thenCompose(_ -> replaceUnknownTimes(removals)).handle((_, _) -> true))
                 .thenCompose(_ -> steps.awaitDelay(CHECK_INTERVAL_NANOS));
+    }
+
+    private CompletableFuture<Boolean> replaceUnknownTimes(List<Removal> removals) {
+        OptionalLong nowMicros = environment.database().findClusterTimeMicros();
+        if (!isMetadataLeader.getAsBoolean()
+                || nowMicros.isEmpty()
+                || removals.stream().noneMatch(removal -> removal.timeMillis() == Removal.UNKNOWN_TIME_MILLIS)) {
+            return completedFuture(false);
+        }
+        long nowMillis = TimeUnit.MICROSECONDS.toMillis(nowMicros.getAsLong());
+        return environment.database().changeSchema(schema -> Removals.replaceUnknownTimes(schema, nowMillis));
     }
 
     private boolean isExpired(Removal removal) {
         OptionalLong nowMicros = environment.database().findClusterTimeMicros();
         return isMetadataLeader.getAsBoolean()
                 && nowMicros.isPresent()
+                && removal.timeMillis() != Removal.UNKNOWN_TIME_MILLIS
                 && Duration.ofMillis(TimeUnit.MICROSECONDS.toMillis(nowMicros.getAsLong()) - removal.timeMillis())
                                 .compareTo(retention)
                         >= 0;

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyspace as it was before the statement
  * @param tables base tables and their views
- * @param timeMillis the cluster time of the statement
+ * @param timeMillis the cluster time of the statement, or {@link #UNKNOWN_TIME_MILLIS}
  */
 public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long timeMillis) {
+    /** The coordinator had no cluster time. The metadata leader replaces this as soon as it has one. */
+    public static final long UNKNOWN_TIME_MILLIS = 0;
+
     public enum Cause {
         DROP_TABLE,
         DROP_KEYSPACE,

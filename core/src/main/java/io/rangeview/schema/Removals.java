@@ -39,10 +39,23 @@ public final class Removals {
 
     /** Returns the next version of {@code schema} without the retained tables of {@code tableIds}, or {@code schema} if it has none. */
     public static Schema releaseTables(Schema schema, Set<Integer> tableIds) {
-        List<Removal> removals = excludeTables(schema.removals(), tableIds::contains);
+        return changeRemovals(schema, excludeTables(schema.removals(), tableIds::contains));
+    }
+
+    private static Schema changeRemovals(Schema schema, List<Removal> removals) {
         return removals.equals(schema.removals())
                 ? schema
                 : schema.withTables(schema.tables()).replaceRemovals(removals);
+    }
+
+    /** Returns the next version of {@code schema} with {@code nowMillis} for each unknown time, or {@code schema} if it has none. */
+    public static Schema replaceUnknownTimes(Schema schema, long nowMillis) {
+        List<Removal> removals = schema.removals().stream()
+                .map(removal -> removal.timeMillis() == Removal.UNKNOWN_TIME_MILLIS
+                        ? new Removal(removal.cause(), removal.keyspace(), removal.tables(), nowMillis)
+                        : removal)
+                .toList();
+        return changeRemovals(schema, removals);
     }
 
     static List<Removal> excludeTables(List<Removal> removals, IntPredicate isExcluded) {

@@ -19,6 +19,7 @@ import io.rangeview.node.NodeOptions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -160,6 +161,20 @@ class UndropTest {
         assertThat(cluster.listRows(Shipments.TABLE)).isEmpty();
         assertThatThrownBy(() -> runUndrop(undrop -> undrop.undropTable(NAME, NAME)))
                 .hasMessageContaining("no dropped or truncated rows");
+    }
+
+    @Test
+    void startsRetentionOfDropWithoutClusterTimeWhenLeaderHasOne() {
+        writeRows();
+        long startMillis = TimeUnit.MICROSECONDS.toMillis(ArchiveFixtures.markTime(cluster));
+
+        callDatabase(database -> database.changeSchema(schema ->
+                Removals.retainRemovedTables(schema, schema.withTables(List.of()), Removal.UNKNOWN_TIME_MILLIS)));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.listRows(Shipments.TABLE)).hasSize(ROW_COUNT);
+        assertThat(getMetadata(cluster).schema().removals().getFirst().timeMillis())
+                .isBetween(startMillis, startMillis + 5000);
     }
 
     @Test

@@ -30,6 +30,7 @@ import io.rangeview.query.plan.Failures;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.role.Authorizer;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -72,7 +73,12 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
 
     /** The oldest removals yield to the limits of the schema, so they make no statement fail. */
     private Schema computeNextSchema(Schema oldSchema, long nowMillis, Database database) {
-        Schema schema = Removals.retainRemovedTables(oldSchema, applyTo(oldSchema, nowMillis, database), nowMillis);
+        // A wall clock that is a day behind would end the retention at once.
+        long removalMillis = database.findClusterTimeMicros().stream()
+                .map(TimeUnit.MICROSECONDS::toMillis)
+                .findAny()
+                .orElse(Removal.UNKNOWN_TIME_MILLIS);
+        Schema schema = Removals.retainRemovedTables(oldSchema, applyTo(oldSchema, nowMillis, database), removalMillis);
         checkLimits(schema.replaceRemovals(List.of()));
         while (!schema.removals().isEmpty()
                 && (schema.tables().size() + schema.listRetainedTables().size() > QueryLimits.MAX_TABLE_COUNT
