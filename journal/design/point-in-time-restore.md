@@ -31,13 +31,23 @@ Each step names what its predecessor left, so a delete that was unfinished in th
 
 **A schema entry can hold rows.** A range had no majority for 25 s, and then applied all schema changes of that time in one entry, with the first rows of a column drop's sweep. A stalled part followed one of those rows, so the cut took that schema, and a table that was truncated 1.15 s after the requested time came back empty. The first fix refused such a time, and missed two cases:
 
-- A part that follows a column's drop loses that column even if no sweep has touched its row, which gave a wrong answer. Its own value for the column is nowhere in the archive, so that table stays refused.
-  Holding the schema entry back until the part is applied would keep the value, but would stall all later schema changes of a healthy range.
+- A part that follows a column's drop loses that column even if no sweep has touched its row, which gave a wrong answer. [See below](#a-column-drop-before-a-stalled-part).
 - A step of a sweep joins a thousand unrelated rows in one entry. Selecting it for the part's row would also select the later writes of all the others. That was found by reading.
   A test did not reproduce it, because a write cleans its own row; it needs writes between the restored time and the range's schema entry.
 
 Steps of sweeps, expiry and purges are now marked, and never selected. The part's image already has their effect on its row, so the cut needs only their digest deltas.
 A late schema entry is treated alike, so a late `TRUNCATE`, or a drop on another table, no longer causes a refusal.
+
+### A column drop before a stalled part
+
+Such a part's value for the column was nowhere in the archive, so the table was refused. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Hold the schema entry back until the part is applied | Stalls all later schema changes of a healthy range |
+| Archive the part's effect in advance, at the schema entry | Depends on which of the undecided parts before it will commit |
+| Archive the part's operations, and apply them in the restore | A second apply path, over the layers of a backup |
+| Let an archived range store and write the column's cells until the earlier parts are gone, and only then sweep | Chosen. No request can name the column, and `ALTER TABLE` already waits for those parts |
 
 ## Roles
 
@@ -49,6 +59,9 @@ The first version let the archiver sample the roles into its memory. A pause, or
 | Send the roles through every range's log, like the schema | A `GRANT` would need all ranges, and every replica would store the password hashes |
 | Keep each version of the roles in the metadata | Quadratic in a script of grants |
 | Keep an undo log in the metadata, with only the grants that changed | Chosen. It is trimmed with the image logs, and a round stores it with the current roles in one file |
+
+**A wrong answer.** The undo log took the metadata leader's time even if its clock was unsynchronized. With clocks an hour ahead a restore brought a dropped role back, and with clocks an hour behind it included later changes.
+Refusing role statements without a cluster time would also refuse an urgent `DROP ROLE`. So the entry says whether its time is synchronized. If not, the change lies between the adjacent synchronized entries, and only that interval is refused.
 
 ## Other decisions
 
