@@ -1,5 +1,6 @@
 package io.rangeview.request;
 
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -22,12 +23,9 @@ public sealed interface RowOperation extends Encodable {
 
     /**
      * The {@link Upsert#readMicros} of a copy that replaces what was read at its timestamp. It is refused with {@link
-     * #OUTDATED_REPLACEMENT_MESSAGE} if one of its lists has had a prepend, a removal or an index write since, which it would undo.
+     * ErrorTag#OUTDATED_REPLACEMENT} if one of its lists has had a prepend, a removal or an index write since, which it would undo.
      */
     long REPLACEMENT_READ_TIME = Long.MAX_VALUE - 1;
-
-    String OUTDATED_REPLACEMENT_MESSAGE =
-            "The write was not applied: a list has had a prepend, a removal or an index write since its timestamp";
 
     /** Twenty years, as in Cassandra. */
     int MAX_TTL_SECONDS = 630_720_000;

@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.admin.service.AdminServer;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.ClusterIdentity;
@@ -412,7 +413,7 @@ final class NodeInstance {
             requestStop(new StopReason.Removed());
         } else if (removal != null) {
             isRemovedAsDead = true;
-            requestStop(new StopReason.UntrustedData("the cluster removed node " + removal.id() + " in its absence"));
+            requestStop(new StopReason.UntrustedData(ErrorTag.REMOVED_IN_ABSENCE.tagMessage("the cluster removed node " + removal.id() + " in its absence")));
         } else if (!metadata.ranges().isEmpty() && areAddressesCurrent(identity, origin, metadata)) {
             memberSignal.complete(null);
         }

@@ -1,5 +1,6 @@
 package io.rangeview.cli.chaos;
 
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
@@ -160,7 +161,7 @@ final class RoundRunner {
                         && diskFaults.getUntrustedNodeId().isPresent();
                 timeline.checkPromise(
                         Promise.RECOVERY,
-                        isDamaged || reason.contains("in its absence"),
+                        isDamaged || ErrorTag.REMOVED_IN_ABSENCE.isTagOf(reason),
                         "node" + node.number() + " set its data aside: " + reason);
                 Directories.deleteRecursively(directory);
             }
@@ -171,7 +172,7 @@ final class RoundRunner {
     private boolean hasCauseForNewIdentity() throws IOException {
         for (Path directory : DataFiles.listEntries(context.victim().getDataDirectory(), "set-aside-\\d+")) {
             String reason = Files.readString(directory.resolve("untrusted"));
-            if (reason.contains("the base store cannot be salvaged") || reason.contains("in its absence")) {
+            if (ErrorTag.UNSALVAGEABLE_BASE_STORE.isTagOf(reason) || ErrorTag.REMOVED_IN_ABSENCE.isTagOf(reason)) {
                 return true;
             }
         }

@@ -1,5 +1,6 @@
 package io.rangeview.cli.client;
 
+import java.util.stream.Collectors;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
@@ -93,12 +94,7 @@ public final class ClusterClient {
                                 .findFirst()
                                 .map(node -> node.replicaCount() == 0
                                         ? node.address() + " holds no replica; waiting for the views of its successors"
-                                        : status.problems().stream()
-                                                .filter(problem ->
-                                                        problem.startsWith("node " + node.address() + " is leaving"))
-                                                .findFirst()
-                                                .orElse(node.address() + " still holds " + node.replicaCount()
-                                                        + " replicas")));
+                                        : node.address() + " still holds " + node.replicaCount() + " replicas" + status.problems().stream().map(problem -> "; " + problem).collect(Collectors.joining())));
     }
 
     public UpgradeStatus getUpgradeStatus() {

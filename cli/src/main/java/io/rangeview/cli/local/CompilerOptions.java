@@ -8,7 +8,10 @@ public final class CompilerOptions {
     /** A node with fewer CPUs has none to spare for the compiler, at its start or in its first job of each kind. */
     private static final int MIN_CPU_COUNT_FOR_FULL_INLINING = 2;
 
-    /** Halves the compiler's CPU time, and adds about 4% to that of a write. */
+    /**
+     * Stricter than the limits that every node has. Against the JVM's defaults, those save about a quarter of the compiler's CPU time
+     * (journal/design/compiler-inlining.md). These save half, and add about 4% to the CPU time of a write.
+     */
     static final List<String> REDUCED_INLINING_OPTIONS =
             List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800");
 

@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import io.rangeview.codec.ErrorTag;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
@@ -226,7 +227,7 @@ public final class Exporter {
                     scan, splitIndex, session.executeStatement(request).get());
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof InvalidQueryException refusal
-                    && String.valueOf(refusal.getMessage()).contains(RequestException.EXPIRED_PAGE_MESSAGE)) {
+                    && ErrorTag.EXPIRED_PAGE.isTagOf(refusal.getMessage())) {
                 return new PageOutcome(splitIndex, null, 0);
             }
             throw failure;

@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import io.rangeview.codec.ErrorTag;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
@@ -58,7 +59,7 @@ final class RowFixer {
         } catch (CompletionException failure) {
             if (failure.getCause() instanceof InvalidQueryException refusal) {
                 String message = String.valueOf(refusal.getMessage());
-                throw message.contains(RowOperation.OUTDATED_REPLACEMENT_MESSAGE)
+                throw ErrorTag.OUTDATED_REPLACEMENT.isTagOf(message)
                         ? new OutdatedFixException(failure)
                         : new UnfixableRowException(message);
             }

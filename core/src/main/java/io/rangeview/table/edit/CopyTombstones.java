@@ -1,5 +1,6 @@
 package io.rangeview.table.edit;
 
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
@@ -76,7 +77,7 @@ final class CopyTombstones {
         if (order.readMicros() == RowOperation.REPLACEMENT_READ_TIME
                 && lastEdit != null
                 && lastEdit.micros() > order.timestamp().micros()) {
-            throw new RequestException(RequestException.Kind.INVALID, RowOperation.OUTDATED_REPLACEMENT_MESSAGE);
+            throw new RequestException(RequestException.Kind.INVALID, ErrorTag.OUTDATED_REPLACEMENT.tagMessage("The write was not applied: a list has had a prepend, a removal or an index write since its timestamp"));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.server.directory;
 
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
@@ -179,7 +180,7 @@ public record StoreRecovery(Path dataDirectory) {
             if (isInOtherStore(exception)) {
                 throw exception;
             }
-            throw new CorruptionException("the base store cannot be salvaged: " + exception.getMessage(), exception);
+            throw new CorruptionException(ErrorTag.UNSALVAGEABLE_BASE_STORE.tagMessage("the base store cannot be salvaged: " + exception.getMessage()), exception);
         }
         if (omittedCount > 0 && !mayOmitRanges) {
             throw new IOException("No space left on device for a copy of the damaged base store");
