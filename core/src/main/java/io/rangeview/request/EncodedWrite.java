@@ -9,7 +9,7 @@ import java.util.OptionalInt;
  * A write on its way from a coordinator to a range's log.
  *
  * @param schemaVersion the range must have this version or a later one
- * @param payload a {@link LoggedBatch} for {@link WriteKind#BATCH_LOG}, rows of a backup for {@link WriteKind#RESTORE},
+ * @param payload a {@code LoggedBatch} for {@link WriteKind#BATCH_LOG}, rows of a backup for {@link WriteKind#RESTORE},
  *     a {@link BatchRank} for {@link WriteKind#BATCH_ABORT}, otherwise a {@link PartitionWrite}
  * @param mayTestExpiry whether its effect may depend on which values have expired at its proposal, through a condition or a list index
  */

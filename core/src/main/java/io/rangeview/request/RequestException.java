@@ -1,9 +1,9 @@
 package io.rangeview.request;
 
-import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.ErrorTag;
 import org.jspecify.annotations.Nullable;
 
 /** A read, write or schema change that did not succeed. It has no stack trace. */
@@ -14,8 +14,9 @@ public final class RequestException extends RuntimeException {
     private static final int WITHOUT_CODE_TAG = 1;
     private static final int WITH_CODE_TAG = 2;
 
-public static final String EXPIRED_PAGE_MESSAGE = ErrorTag.EXPIRED_PAGE.tagMessage(
-"rows of the view partition have changed since the previous page, whose snapshot has expired;" + " start again from the first page");
+    public static final String EXPIRED_PAGE_MESSAGE = ErrorTag.EXPIRED_PAGE.tagMessage(
+            "rows of the view partition have changed since the previous page, whose snapshot has expired;"
+                    + " start again from the first page");
 
     /** The cause of the failure. Every kind but {@link #TIMEOUT} guarantees that a write was not applied. */
     public enum Kind {

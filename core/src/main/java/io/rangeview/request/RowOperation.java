@@ -1,10 +1,10 @@
 package io.rangeview.request;
 
-import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.schema.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ public enum WriteKind {
     CONDITIONAL,
     /** Reports whether a part of a batch would be refused. Like the other batch kinds, it serves only releases up to 0.3.0. */
     BATCH_CHECK,
-    /** Stores a {@link LoggedBatch}, and succeeds once every part is applied. */
+    /** Stores a {@code LoggedBatch}, and succeeds once every part is applied. */
     BATCH_LOG,
     /** A {@link #BATCH_PART} in a log of release 0.1.0, which dropped a part that exceeded a limit by half. */
     VERSION_1_BATCH_PART,

@@ -1,6 +1,5 @@
 package io.rangeview.server;
 
-import io.rangeview.codec.ErrorTag;
 import io.rangeview.admin.service.AdminServer;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.ClusterIdentity;
@@ -10,6 +9,7 @@ import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.DirectoryOrigin;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.cluster.metadata.VersionSupport;
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.node.Node;
@@ -413,7 +413,8 @@ final class NodeInstance {
             requestStop(new StopReason.Removed());
         } else if (removal != null) {
             isRemovedAsDead = true;
-            requestStop(new StopReason.UntrustedData(ErrorTag.REMOVED_IN_ABSENCE.tagMessage("the cluster removed node " + removal.id() + " in its absence")));
+            requestStop(new StopReason.UntrustedData(ErrorTag.REMOVED_IN_ABSENCE.tagMessage(
+                    "the cluster removed node " + removal.id() + " in its absence")));
         } else if (!metadata.ranges().isEmpty() && areAddressesCurrent(identity, origin, metadata)) {
             memberSignal.complete(null);
         }

@@ -1,6 +1,5 @@
 package io.rangeview.cli.chaos;
 
-import io.rangeview.codec.ErrorTag;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
@@ -9,6 +8,7 @@ import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.console.Quantities;
 import io.rangeview.cli.local.Directories;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.codec.ErrorTag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.rangeview.cli.client;
 
-import java.util.stream.Collectors;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClientCredentials;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +94,10 @@ public final class ClusterClient {
                                 .findFirst()
                                 .map(node -> node.replicaCount() == 0
                                         ? node.address() + " holds no replica; waiting for the views of its successors"
-                                        : node.address() + " still holds " + node.replicaCount() + " replicas" + status.problems().stream().map(problem -> "; " + problem).collect(Collectors.joining())));
+                                        : node.address() + " still holds " + node.replicaCount() + " replicas"
+                                                + status.problems().stream()
+                                                        .map(problem -> "; " + problem)
+                                                        .collect(Collectors.joining())));
     }
 
     public UpgradeStatus getUpgradeStatus() {

@@ -1,6 +1,5 @@
 package io.rangeview.cli.transfer;
 
-import io.rangeview.codec.ErrorTag;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
@@ -13,8 +12,8 @@ import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.console.ProgressPrinter;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.query.api.QueryLimits;
-import io.rangeview.request.RequestException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,9 +1,9 @@
 package io.rangeview.cli.transfer;
 
-import io.rangeview.codec.ErrorTag;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.query.api.RowCopy;
 import io.rangeview.request.RowOperation;
 import java.nio.ByteBuffer;

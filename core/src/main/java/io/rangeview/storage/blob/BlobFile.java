@@ -2,6 +2,7 @@ package io.rangeview.storage.blob;
 
 import io.rangeview.codec.Checksums;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.migration.KeyedRecord;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,7 @@ record BlobReference(Kind kind, int fileNumber, int offset, int length, int chec
         ORIGINAL(0xB10B_F11F, 6),
         /** The record was written for an earlier, equal value. */
         SHARED(0xB10B_F120, 6),
-        /** The record is a {@link KeyedRecord}. The reference ends after the length. */
+        /** The record is a {@code KeyedRecord}. The reference ends after the length. */
         FORMAT_2(0xB10B_F11E, 4);
 
         private final int marker;

@@ -3,6 +3,7 @@ package io.rangeview.table.changelog;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.table.migration.batchstate.BatchDecision;
 import io.rangeview.table.row.Hashes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

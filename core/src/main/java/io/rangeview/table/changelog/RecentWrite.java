@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.BatchRank;
+import io.rangeview.table.migration.batchstate.BatchStep;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;

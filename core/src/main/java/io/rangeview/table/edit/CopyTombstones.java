@@ -1,7 +1,7 @@
 package io.rangeview.table.edit;
 
-import io.rangeview.codec.ErrorTag;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.ErrorTag;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.table.row.ElementStamps;
@@ -77,7 +77,10 @@ final class CopyTombstones {
         if (order.readMicros() == RowOperation.REPLACEMENT_READ_TIME
                 && lastEdit != null
                 && lastEdit.micros() > order.timestamp().micros()) {
-            throw new RequestException(RequestException.Kind.INVALID, ErrorTag.OUTDATED_REPLACEMENT.tagMessage("The write was not applied: a list has had a prepend, a removal or an index write since its timestamp"));
+            throw new RequestException(
+                    RequestException.Kind.INVALID,
+                    ErrorTag.OUTDATED_REPLACEMENT.tagMessage(
+                            "The write was not applied: a list has had a prepend, a removal or an index write since its timestamp"));
         }
     }
 

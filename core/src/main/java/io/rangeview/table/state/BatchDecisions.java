@@ -3,7 +3,7 @@ package io.rangeview.table.state;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.changelog.BatchDecision;
+import io.rangeview.table.migration.batchstate.BatchDecision;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

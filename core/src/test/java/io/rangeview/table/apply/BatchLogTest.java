@@ -13,7 +13,6 @@ import static io.rangeview.table.apply.ExtendedRange.withTtl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.EncodedWrite;
-import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
@@ -28,6 +27,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchrecord.BatchLog;
+import io.rangeview.table.migration.batchstate.LoggedBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,9 +2,9 @@ package io.rangeview.table.apply;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.BatchRank;
-import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.migration.batchstate.LoggedBatch;
 
 /** Ranks a logged batch as a coordinator of release 0.3.0 did. A check's result is null unless it has raised the rank. */
 public final class Format4Ranks {

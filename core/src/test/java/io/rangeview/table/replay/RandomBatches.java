@@ -2,7 +2,6 @@ package io.rangeview.table.replay;
 
 import io.rangeview.request.BatchRank;
 import io.rangeview.request.EncodedWrite;
-import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
@@ -11,6 +10,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.migration.batchrecord.BatchLog;
+import io.rangeview.table.migration.batchstate.LoggedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -180,7 +180,10 @@ public record StoreRecovery(Path dataDirectory) {
             if (isInOtherStore(exception)) {
                 throw exception;
             }
-            throw new CorruptionException(ErrorTag.UNSALVAGEABLE_BASE_STORE.tagMessage("the base store cannot be salvaged: " + exception.getMessage()), exception);
+            throw new CorruptionException(
+                    ErrorTag.UNSALVAGEABLE_BASE_STORE.tagMessage(
+                            "the base store cannot be salvaged: " + exception.getMessage()),
+                    exception);
         }
         if (omittedCount > 0 && !mayOmitRanges) {
             throw new IOException("No space left on device for a copy of the damaged base store");

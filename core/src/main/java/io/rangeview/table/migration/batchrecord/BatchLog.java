@@ -3,12 +3,12 @@ package io.rangeview.table.migration.batchrecord;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.request.LoggedBatch;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.migration.batchstate.LoggedBatch;
 import io.rangeview.table.row.CellSection;
 import java.util.List;
 

@@ -3,9 +3,9 @@ package io.rangeview.table.migration.rank;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.BatchRank;
-import io.rangeview.table.changelog.BatchStep;
-import io.rangeview.table.changelog.BatchStep.Stage;
 import io.rangeview.table.changelog.RecentWrite;
+import io.rangeview.table.migration.batchstate.BatchStep;
+import io.rangeview.table.migration.batchstate.BatchStep.Stage;
 import io.rangeview.table.recent.RecentWrites;
 import java.util.Comparator;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.rangeview.storage.blob;
+package io.rangeview.storage.migration;
 
 import io.rangeview.codec.Checksums;
 import java.nio.ByteBuffer;
@@ -6,13 +6,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A record in a blob file of store format 2: {@code [CRC-32C of the rest:4][key length:4][value length:4][key][value]}. */
-final class KeyedRecord {
+public final class KeyedRecord {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     private KeyedRecord() {}
 
     /** Returns the value in {@code record}, or null if that is damaged or has another key than {@code key}. */
-    static byte @Nullable [] extractValue(byte[] record, byte[] key) {
+    public static byte @Nullable [] extractValue(byte[] record, byte[] key) {
         int valueOffset = HEADER_BYTES + key.length;
         if (record.length < valueOffset) {
             return null;

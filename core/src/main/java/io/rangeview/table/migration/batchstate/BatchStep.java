@@ -1,4 +1,4 @@
-package io.rangeview.table.changelog;
+package io.rangeview.table.migration.batchstate;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
@@ -26,7 +26,7 @@ public record BatchStep(Stage stage, BatchRank rank) implements Encodable {
         rank.writeTo(writer.writeEnum(stage));
     }
 
-    static BatchStep readFrom(ByteReader reader) {
+    public static BatchStep readFrom(ByteReader reader) {
         return new BatchStep(reader.readEnum(STAGES), BatchRank.readFrom(reader));
     }
 }

@@ -1,8 +1,9 @@
-package io.rangeview.request;
+package io.rangeview.table.migration.batchstate;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.PartitionWrite;
 import java.util.List;
 
 /** A logged batch as releases up to 0.3.0 stored it. */

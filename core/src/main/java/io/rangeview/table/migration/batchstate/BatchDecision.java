@@ -1,4 +1,4 @@
-package io.rangeview.table.changelog;
+package io.rangeview.table.migration.batchstate;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
