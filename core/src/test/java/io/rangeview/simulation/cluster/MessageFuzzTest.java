@@ -1,5 +1,9 @@
 package io.rangeview.simulation.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.regex.Pattern;
 import static io.rangeview.simulation.backup.BackupFixtures.WHOLE_BACKUP;
 import static io.rangeview.simulation.backup.BackupFixtures.awaitJob;
 import static io.rangeview.simulation.backup.BackupFixtures.startJob;
@@ -61,7 +65,6 @@ final class MessageFuzzTest {
     private int nextDriver = 9;
 
     static LongStream listSeeds() {
-        // Seeds 9 and 10 remove the rack and the address from a node's description.
         return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("fuzz.seedCount", 2)), LongStream.of(9, 10));
     }
 
@@ -110,7 +113,27 @@ final class MessageFuzzTest {
         cluster.getMachines().forEach(this::assertWritesAreStored);
     }
 
-    /**
+    @ParameterizedTest
+@ValueSource(strings = {"rack", "machine", "address"})
+void refusesANodeReportWithoutARequiredField(String fieldName) {
+recordMessages(1);
+Pattern field = Pattern.compile("\"" + fieldName + "\":\"[^\"]*\",");
+Function<Message, String> getText = message -> new String(message.bytes(), StandardCharsets.ISO_8859_1);
+// The other messages with a node's description are longer.
+Message report = messagesByChannel.get(Channel.METADATA).stream()
+.filter(message -> field.matcher(getText.apply(message)).find() && !getText.apply(message).contains("JoinNode"))
+.min(Comparator.comparingInt(message -> message.bytes().length)).orElseThrow();
+String damagedText = field.matcher(getText.apply(report)).replaceFirst(match -> " ".repeat(match.group().length()));
+
+injectMessage(report, report.bytes());
+injectMessage(report, damagedText.getBytes(StandardCharsets.ISO_8859_1));
+
+cluster.runFor(Duration.ofSeconds(5));
+assertThat(refusalCounts).isEqualTo(Map.of(Channel.METADATA, 1));
+cluster.getMachines().forEach(this::assertWritesAreStored);
+}
+
+/**
      * Moves a forwarded write to a session of its own. With a future sequence number of a live session, it would be
      * taken for the first attempt of a later write, which would then be acknowledged without being applied.
      */
