@@ -30,6 +30,21 @@ permits by their maximum of 100 MiB, and count at their actual size: counting th
 
 Outside the tree are `ApplyBudget`, the intents of transactions, metadata, traces and the move history (4 MiB each for the last two), socket buffers, the stores, and the keys of the large cells of a peer copy's part (a sixteenth of a write buffer for each stream).
 
+## The classes around the accounts
+
+A second review counted about a dozen classes that wrap an account. `ProposalQuota` only forwarded its calls, and was removed. The others count in their accounts, and each adds one rule:
+
+| Class | Rule |
+| --- | --- |
+| `MemoryQueue` | Waiting in arrival order |
+| `PlanMemory`, `PlanMemoryQueue` | A refused statement drops its syntax tree, and starts again in its connection's order |
+| `ResultMemory` | Pages end early, before anything is refused |
+| `PendingResultMemory` | A result that does not fit loses its rows, and is read again |
+| `BucketMemory` | A read of unknown size reserves what a similar one took |
+| `ReferenceMemory` | The view rows of a waiting read count in a second account |
+| `LargeEntryPermits`, `OversizedChunkPermits` | Work that cannot stop is admitted by a fixed size |
+| `SchemaQuota`, `EntryBudget` | Priority and pacing among the ranges of a shard |
+
 ## Mistakes that the review found
 
 - The cache indexes were a 32nd of the stores, which keep growing after the heap has stopped at 8 GiB. With `memory` 256g the root was negative.
