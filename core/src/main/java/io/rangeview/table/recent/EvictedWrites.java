@@ -6,6 +6,7 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.request.IssueTime;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.table.changelog.RecentWrite;
+import io.rangeview.table.migration.list.EvictedListEdits;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

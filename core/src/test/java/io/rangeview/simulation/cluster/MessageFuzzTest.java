@@ -1,9 +1,5 @@
 package io.rangeview.simulation.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
-import java.util.regex.Pattern;
 import static io.rangeview.simulation.backup.BackupFixtures.WHOLE_BACKUP;
 import static io.rangeview.simulation.backup.BackupFixtures.awaitJob;
 import static io.rangeview.simulation.backup.BackupFixtures.startJob;
@@ -25,9 +21,11 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -37,10 +35,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Records the messages of a cluster, and delivers damaged copies to its running nodes. An exception other than a
@@ -114,26 +114,29 @@ final class MessageFuzzTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"rack", "machine", "address"})
-void refusesANodeReportWithoutARequiredField(String fieldName) {
-recordMessages(1);
-Pattern field = Pattern.compile("\"" + fieldName + "\":\"[^\"]*\",");
-Function<Message, String> getText = message -> new String(message.bytes(), StandardCharsets.ISO_8859_1);
-// The other messages with a node's description are longer.
-Message report = messagesByChannel.get(Channel.METADATA).stream()
-.filter(message -> field.matcher(getText.apply(message)).find() && !getText.apply(message).contains("JoinNode"))
-.min(Comparator.comparingInt(message -> message.bytes().length)).orElseThrow();
-String damagedText = field.matcher(getText.apply(report)).replaceFirst(match -> " ".repeat(match.group().length()));
+    @ValueSource(strings = {"rack", "machine", "address"})
+    void refusesANodeReportWithoutARequiredField(String fieldName) {
+        recordMessages(1);
+        Pattern field = Pattern.compile("\"" + fieldName + "\":\"[^\"]*\",");
+        Function<Message, String> getText = message -> new String(message.bytes(), StandardCharsets.ISO_8859_1);
+        // The other messages with a node's description are longer.
+        Message report = messagesByChannel.get(Channel.METADATA).stream()
+                .filter(message -> field.matcher(getText.apply(message)).find()
+                        && !getText.apply(message).contains("JoinNode"))
+                .min(Comparator.comparingInt(message -> message.bytes().length))
+                .orElseThrow();
+        String damagedText = field.matcher(getText.apply(report))
+                .replaceFirst(match -> " ".repeat(match.group().length()));
 
-injectMessage(report, report.bytes());
-injectMessage(report, damagedText.getBytes(StandardCharsets.ISO_8859_1));
+        injectMessage(report, report.bytes());
+        injectMessage(report, damagedText.getBytes(StandardCharsets.ISO_8859_1));
 
-cluster.runFor(Duration.ofSeconds(5));
-assertThat(refusalCounts).isEqualTo(Map.of(Channel.METADATA, 1));
-cluster.getMachines().forEach(this::assertWritesAreStored);
-}
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(refusalCounts).isEqualTo(Map.of(Channel.METADATA, 1));
+        cluster.getMachines().forEach(this::assertWritesAreStored);
+    }
 
-/**
+    /**
      * Moves a forwarded write to a session of its own. With a future sequence number of a live session, it would be
      * taken for the first attempt of a later write, which would then be acknowledged without being applied.
      */

@@ -33,7 +33,7 @@ import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.entry.EntryFormat;
-import io.rangeview.table.recent.EvictedListEdits;
+import io.rangeview.table.migration.list.EvictedListEdits;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.testing.ExpectedFailure;

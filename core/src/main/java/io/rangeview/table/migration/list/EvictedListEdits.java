@@ -1,4 +1,4 @@
-package io.rangeview.table.recent;
+package io.rangeview.table.migration.list;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
-/** When each writer last removed, prepended or indexed list elements of a partition, in the writes that {@link RecentWrites} has evicted. */
+/** When each writer last removed, prepended or indexed list elements of a partition, in the writes that {@code RecentWrites} has evicted. */
 public final class EvictedListEdits implements Encodable {
     /** For each kind of edit. Older pairs of writer and partition share one time. */
     public static final int MAX_PARTITION_COUNT = 512;
@@ -79,7 +79,7 @@ public final class EvictedListEdits implements Encodable {
         }
     }
 
-    void addWrite(RecentWrite write) {
+    public void addWrite(RecentWrite write) {
         if (write.writerId() == 0 || !write.isApplied()) {
             return;
         }
@@ -135,7 +135,7 @@ public final class EvictedListEdits implements Encodable {
         }
     }
 
-    void readEdits(ByteReader reader) {
+    public void readEdits(ByteReader reader) {
         reader.readList(ValueRemoval::readFrom).forEach(this::addRemoval);
         for (ProposalTimes times : List.of(unknownRemovals, removals, prepends, indexWrites)) {
             times.sharedMicros = reader.readVarLong();
