@@ -47,11 +47,11 @@ import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.ImageLogTrimmer;
 import io.rangeview.table.replica.LargeEntryPermits;
 import io.rangeview.table.replica.PartSender;
-import io.rangeview.table.replica.ProposalQuota;
 import io.rangeview.table.replica.ProposerEnvironment;
 import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaEnvironment;
 import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.SchemaQuota;
 import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.GateStatus;
@@ -372,7 +372,8 @@ final class Shard {
                 () -> metadata,
                 loads,
                 diskAdmission,
-                new ProposalQuota(shared.memory(), runtime),
+                shared.memory().getAccount(MemoryUse.WRITE_PROPOSALS, runtime.shardIndex()),
+                new SchemaQuota(runtime, shared.memory().getAccount(MemoryUse.SCHEMA_PROPOSALS, runtime.shardIndex())),
                 shared.partSender(),
                 deleteSteps,
                 cleanupSteps);

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Entries that no client waits for are also paced by the loop's delay, so that those of hundreds of ranges do not queue in front of requests.
  */
-final class SchemaQuota {
+public final class SchemaQuota {
     private static final int MAX_PROPOSALS_PER_STEP = 16;
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -23,7 +23,7 @@ final class SchemaQuota {
     private int remainingProposalCount = MAX_PROPOSALS_PER_STEP;
     private boolean isStepScheduled;
 
-    SchemaQuota(ShardRuntime runtime, MemoryAccount memory) {
+    public SchemaQuota(ShardRuntime runtime, MemoryAccount memory) {
         this.runtime = runtime;
         this.memory = memory;
     }

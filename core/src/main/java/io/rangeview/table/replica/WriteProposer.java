@@ -351,7 +351,7 @@ public final class WriteProposer {
         if (schema.version() <= getSchemaVersion()) {
             return;
         }
-        SchemaQuota quota = environment.quota().getSchemaQuota();
+        SchemaQuota quota = environment.schemaQuota();
         if (quota.isExhausted(isUrgent || invalidatesPlans(schema))) {
             quota.addWaiter(schemaProposal, isUrgent);
             return;
@@ -384,7 +384,7 @@ public final class WriteProposer {
     private void releaseSchemaBytes() {
         long byteCount = pendingSchemaBytes;
         pendingSchemaBytes = 0;
-        environment.quota().getSchemaQuota().releaseBytes(byteCount);
+        environment.schemaQuota().releaseBytes(byteCount);
     }
 
     private @Nullable PendingWrite removePendingWrite(WriteId id) {
@@ -503,7 +503,8 @@ public final class WriteProposer {
         }
         // Ranges that cannot commit must not block the others, so a range with few bytes pending ignores the shard's
         // total.
-        if (pendingBytes >= GUARANTEED_PENDING_BYTES && environment.quota().isExhausted()) {
+        if (pendingBytes >= GUARANTEED_PENDING_BYTES
+                && !environment.writeMemory().hasRoomFor(1)) {
             return true;
         }
         if (pendingWrites.size() * replica.getApplyCost().getNanosPerEntry() >= MAX_QUEUE_NANOS) {
@@ -518,7 +519,7 @@ public final class WriteProposer {
 
     private void addPendingBytes(long byteCount) {
         pendingBytes += byteCount;
-        environment.quota().addBytes(byteCount);
+        environment.writeMemory().addBytes(byteCount);
     }
 
     private long getSchemaVersion() {
