@@ -175,6 +175,7 @@ public final class LogGenerator {
 
     private RecordedLog generateLargeDeletes(String name, int roundCount) {
         schemaChangeInterval = Integer.MAX_VALUE;
+        boolean needsImage = false;
         for (int round = 0; round < roundCount; round++) {
             recorder.advanceTime(TimeUnit.SECONDS.toMicros(round % 2 == 0 ? 40 : 1));
             appendPlainWrite(0, operations.createInserts(0, LARGE_PARTITION_ROW_COUNT, round == 3 ? 2 : 0), 0);
@@ -188,7 +189,8 @@ public final class LogGenerator {
             } else if (round != 3) {
                 clients.submitWrite(write);
             }
-            boolean needsImage = round == 1;
+            // A round's delete can be refused.
+            needsImage |= round == 1;
             for (int stepIndex = 0; stepIndex < 200 && (stepIndex < 30 || needsImage || hasDeletes()); stepIndex++) {
                 submitWriteBeyondFirstStep();
                 recorder.advanceTime(random.nextInt(4) == 0 ? clients.drawDelayMicros() : TICK_MICROS);
