@@ -1,6 +1,7 @@
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
@@ -11,8 +12,14 @@ import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3TokenFactory;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,11 +35,11 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.slf4j.LoggerFactory;
 
 /**
- * The client of scripts/benchmark-restore. It checks no answers.
+ * The client of restore_cluster.py. It checks no answers. With the property {@code cluster.directory}, it uses TLS and logs in.
  *
  * <pre>
- * HOST load ROW_COUNT PAYLOAD_BYTES VIEW_COUNT RANGE_COUNT
- * HOST update ROW_COUNT RATE    measures from the first line of standard input to the second
+ * HOST load ROW_COUNT PAYLOAD_BYTES VIEW_COUNT RANGE_COUNT HOT_PERCENT STEP_COUNT    prints and reads a line after each step
+ * HOST update ROW_COUNT RATE    measures from the first line of standard input to its end
  * </pre>
  */
 record UniformWorkload(CqlSession session, int rowCount) {
@@ -43,25 +50,49 @@ record UniformWorkload(CqlSession session, int rowCount) {
     private static final int MAX_CONCURRENT_UPDATES = 1000;
     private static final int MAX_ATTEMPT_COUNT = 300;
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.ERROR);
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(10))
                 .withBoolean(DefaultDriverOption.REQUEST_DEFAULT_IDEMPOTENCE, true)
                 .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                 .build();
-        try (CqlSession session = CqlSession.builder()
+        try (CqlSession session = createSessionBuilder()
                 .addContactPoint(new InetSocketAddress(arguments[0], 9042))
                 .withConfigLoader(configuration)
                 .build()) {
             var workload = new UniformWorkload(session, Integer.parseInt(arguments[2]));
             if (arguments[1].equals("load")) {
                 workload.createSchema(Integer.parseInt(arguments[4]));
-                workload.loadRows(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[5]));
+                int stepRowCount = Math.ceilDiv(workload.rowCount, Integer.parseInt(arguments[7]));
+                for (int startId = 0; startId < workload.rowCount; startId += stepRowCount) {
+                    workload.loadRows(
+                            startId,
+                            Math.min(workload.rowCount, startId + stepRowCount),
+                            Integer.parseInt(arguments[3]),
+                            Integer.parseInt(arguments[5]),
+                            Integer.parseInt(arguments[6]));
+                    IO.println();
+                    IO.readln();
+                }
             } else {
                 workload.updateRows(Integer.parseInt(arguments[3]));
             }
         }
+    }
+
+    private static CqlSessionBuilder createSessionBuilder() throws IOException {
+        String directory = System.getProperty("cluster.directory");
+        if (directory == null) {
+            return CqlSession.builder();
+        }
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(Path.of(directory, "ca.crt").toFile())
+                .build();
+        return CqlSession.builder()
+                .withSslContext(context.context())
+                .withAuthCredentials("admin", Files.readString(Path.of(directory, "admin-password")).strip());
     }
 
     private void createSchema(int viewCount) {
@@ -75,17 +106,19 @@ record UniformWorkload(CqlSession session, int rowCount) {
     }
 
     /** Each batch has rows of one range, so that it is one log entry. */
-    private void loadRows(int payloadBytes, int rangeCount) {
+    private void loadRows(int startId, int endId, int payloadBytes, int rangeCount, int hotPercent) {
         PreparedStatement insert =
                 session.prepare("INSERT INTO uniform.rows (id, driver, depot, status, payload) VALUES (?, ?, ?, 0, ?)");
         int batchRowCount = Math.ceilDiv(MAX_BATCH_BYTES, 512 + payloadBytes);
         Map<Long, List<BatchableStatement<?>>> batchesByRange = new HashMap<>();
         Semaphore permits = new Semaphore(MAX_CONCURRENT_BATCHES);
         SplittableRandom random = new SplittableRandom();
-        for (int id = 0; id < rowCount; id++) {
+        for (int id = startId; id < endId; id++) {
             byte[] payload = new byte[payloadBytes];
             random.nextBytes(payload);
-            BoundStatement row = insert.bind(id, drawViewKey(random), drawViewKey(random), ByteBuffer.wrap(payload));
+            BoundStatement row = random.nextInt(100) < hotPercent
+                    ? insert.bind(id, 0, 0, ByteBuffer.wrap(payload))
+                    : insert.bind(id, drawViewKey(random), drawViewKey(random), ByteBuffer.wrap(payload));
             long token = ((Murmur3Token) new Murmur3TokenFactory().hash(row.getRoutingKey())).getValue();
             long range = Math.unsignedMultiplyHigh(token ^ Long.MIN_VALUE, rangeCount);
             batchesByRange.computeIfAbsent(range, _ -> new ArrayList<>()).add(row);
