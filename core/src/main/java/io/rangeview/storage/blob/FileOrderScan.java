@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.Checksums;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads values by file and offset, and adjacent ones with one call. So the disk reads about as many bytes as the values have, however many
- * files hold them. The cells that have no such location come last, and are read by their keys.
+ * files hold them. The cells that have no such location come last. Those, and any with a wrong checksum, are read by their keys.
  */
 final class FileOrderScan implements LargeCellScan {
     private static final int MAX_EXTENT_BYTES = 128 << 10;
@@ -39,7 +40,7 @@ final class FileOrderScan implements LargeCellScan {
     private int extentOffset;
     private byte @Nullable [] extentBytes;
 
-    private record Location(int index, BlobFile file, int offset, int length) {
+    private record Location(int index, BlobFile file, int offset, int length, int checksum) {
         long getOrder() {
             return (long) file.number() << Integer.SIZE | offset;
         }
@@ -66,11 +67,11 @@ final class FileOrderScan implements LargeCellScan {
             readNextExtent();
         }
         Location location = locations.get(position);
-        return extentBytes == null
-                ? keyedReader.apply(location.index())
-                : new Value(
-                        location.index(),
-                        new ByteReader(extentBytes, location.offset() - extentOffset, location.length()));
+        int offset = location.offset() - extentOffset;
+        return extentBytes != null
+                        && Checksums.computeCrc32c(extentBytes, offset, location.length()) == location.checksum()
+                ? new Value(location.index(), new ByteReader(extentBytes, offset, location.length()))
+                : keyedReader.apply(location.index());
     }
 
     private void findLocations(StoreReader references, BlobFiles files, List<byte[]> keys) {
@@ -84,7 +85,7 @@ final class FileOrderScan implements LargeCellScan {
                 if (reference == null || file == null) {
                     otherIndexes.addInt(index);
                 } else {
-                    locations.add(new Location(index, file, reference.offset(), reference.length()));
+                    locations.add(new Location(index, file, reference.offset(), reference.length(), reference.checksum()));
                 }
             }
         }

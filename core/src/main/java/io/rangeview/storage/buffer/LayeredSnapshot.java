@@ -1,5 +1,7 @@
 package io.rangeview.storage.buffer;
 
+import org.agrona.collections.IntArrayList;
+import io.rangeview.storage.LargeCellScan;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
@@ -58,12 +60,35 @@ final class LayeredSnapshot implements StoreSnapshot {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
+        WriteBuffer.Lookup lookup = findInBuffers(family, key);
+        return lookup == null ? databaseSnapshot.get(family, key) : lookup.value();
+    }
+
+    private WriteBuffer.@Nullable Lookup findInBuffers(Family family, byte[] key) {
         checkNotReleased();
         WriteBuffer.Lookup lookup = activeBuffer.findKey(family, key, sequence);
-        if (lookup == null && flushingBuffer != null) {
-            lookup = flushingBuffer.findKey(family, key, WriteBuffer.LATEST);
+        return lookup == null && flushingBuffer != null
+                ? flushingBuffer.findKey(family, key, WriteBuffer.LATEST)
+                : lookup;
+    }
+
+    /** The cells in the buffers come last. */
+    @Override
+    public LargeCellScan scanLargeCells(List<byte[]> keys) {
+        IntArrayList flushedIndexes = new IntArrayList();
+        IntArrayList bufferedIndexes = new IntArrayList();
+        for (int index = 0; index < keys.size(); index++) {
+            (findInBuffers(Family.LARGE_CELLS, keys.get(index)) == null ? flushedIndexes : bufferedIndexes).addInt(index);
         }
-        return lookup == null ? databaseSnapshot.get(family, key) : lookup.value();
+        LargeCellScan flushedCells = databaseSnapshot.scanLargeCells(flushedIndexes.stream().map(keys::get).toList());
+        LargeCellScan keyedReader = StoreSnapshot.super.scanLargeCells(keys);
+        return position -> {
+            if (position >= flushedIndexes.size()) {
+                return keyedReader.readValue(bufferedIndexes.getInt(position - flushedIndexes.size()));
+            }
+            LargeCellScan.Value value = flushedCells.readValue(position);
+            return new LargeCellScan.Value(flushedIndexes.getInt(value.index()), value.bytes());
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rangeview.storage.range;
 
+import io.rangeview.storage.LargeCellScan;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
@@ -46,6 +47,17 @@ public final class RoutedSnapshot implements StoreSnapshot {
             throw exception;
         }
         return iterator;
+    }
+
+    @Override
+    public LargeCellScan scanLargeCells(List<byte[]> keys) {
+        List<BlobStore> stores = keys.stream()
+                .map(key -> routing.getStore(Family.LARGE_CELLS, key))
+                .distinct()
+                .toList();
+        return stores.size() == 1
+                ? getSnapshot(stores.getFirst()).scanLargeCells(keys)
+                : StoreSnapshot.super.scanLargeCells(keys);
     }
 
     @Override

@@ -64,6 +64,10 @@ public final class LargeCells {
                 .getArray();
     }
 
+    static long getValueHash(Cell reference) {
+        return new ByteReader(reference.array(), reference.payloadOffset(), reference.payloadLength()).readLong();
+    }
+
     static int getValueLength(Cell reference) {
         return new ByteReader(
                         reference.array(),
@@ -112,13 +116,17 @@ public final class LargeCells {
         if (!cell.isLarge()) {
             return cell.payload();
         }
-        byte[] rowKey = keys.getRowKey();
         byte[] value = findStoredValue(store, keys, cell.columnId());
         if (value == null || !isValueOf(cell, value)) {
-            throw new DriftException("large cell of column " + cell.columnId() + " in table "
-                    + RowKeys.getTableId(rowKey) + " at token " + RowKeys.getToken(rowKey) + " is missing or damaged");
+            throw createDriftException(keys.encodeFullKey(cell.columnId()));
         }
         return value;
+    }
+
+    static DriftException createDriftException(byte[] fullKey) {
+        return new DriftException("large cell of column " + ByteReader.getInt(fullKey, fullKey.length - Integer.BYTES)
+                + " in table " + RowKeys.getTableId(fullKey) + " at token " + RowKeys.getToken(fullKey)
+                + " is missing or damaged");
     }
 
     public static List<Integer> listColumnIds(List<Cell> cells) {

@@ -88,6 +88,11 @@ public final class RowScanner implements ValueLoader, AutoCloseable {
         return value;
     }
 
+    /** Returns whether a large value of the current row has been loaded. */
+    public boolean hasLoadedValue() {
+        return !checkedValues.isEmpty();
+    }
+
     /** Releases the iterators. A later {@link #next} opens new ones. */
     @Override
     public void close() {

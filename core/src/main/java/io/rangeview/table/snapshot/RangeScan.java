@@ -1,5 +1,7 @@
 package io.rangeview.table.snapshot;
 
+import io.rangeview.table.row.LargeCellKeys;
+import io.rangeview.table.row.LargeCellCheck;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -37,7 +39,12 @@ public final class RangeScan implements AutoCloseable {
     private final RangeState state;
     private final ArrayDeque<Integer> remainingTableIds;
     private final ImageRecordScan uncheckedImages;
+
+    /** The large cells that the visitor has not loaded. */
+    private final LargeCellCheck deferredCells;
+
     private @Nullable RowScanner rows;
+    private boolean isAfterLastRow;
     private byte[] startKey = new byte[0];
     private Set<Integer> damagedTableIds = Set.of();
     private boolean checksLargeCells = true;
@@ -56,6 +63,7 @@ public final class RangeScan implements AutoCloseable {
         this.state = state;
         this.remainingTableIds = new ArrayDeque<>(state.getSchema().listBaseTableIds());
         this.uncheckedImages = scanImages(0);
+        this.deferredCells = new LargeCellCheck(snapshot);
     }
 
     /** Opens a scan, unless the store holds no complete state of the range. It blocks on the disk. */
@@ -102,7 +110,7 @@ public final class RangeScan implements AutoCloseable {
     /**
      * Visits the next rows, about {@code maxBytes} of them, and returns whether more remain.
      *
-     * @throws DriftException if a large cell or a whole table does not match its hash
+     * @throws DriftException if a large cell or a whole table does not match its hash. That can be after its row was visited
      */
     public boolean scanChunk(long maxBytes, RowVisitor visitor) {
         long endBytes = scannedBytes + maxBytes;
@@ -112,15 +120,7 @@ public final class RangeScan implements AutoCloseable {
                 KeyRange keys = state.getKeyspace().getRowKeys(tableId);
                 rows = new RowScanner(snapshot, keys.intersect(keys.withStart(startKey)), true);
             }
-            while (rows.next()) {
-                try {
-                    checkRow(rows, visitor);
-                } catch (DriftException | DecodingException damage) {
-                    if (!damagedTableIds.contains(tableId)) {
-                        throw damage;
-                    }
-                    scannedBytes += rows.getKey().length + rows.getRecord().length;
-                }
+            while (checkNextRecord(rows, tableId, visitor)) {
                 if (scannedBytes >= endBytes) {
                     return true;
                 }
@@ -212,18 +212,50 @@ public final class RangeScan implements AutoCloseable {
             rows.close();
             rows = null;
         }
+        isAfterLastRow = false;
+        deferredCells.discardRound();
     }
 
-    private void checkRow(RowScanner scanner, RowVisitor visitor) {
+    /** Checks one row or one deferred cell, unless the table has no more of either. */
+    private boolean checkNextRecord(RowScanner scanner, int tableId, RowVisitor visitor) {
+        if (!deferredCells.isRoundDue() && !isAfterLastRow) {
+            isAfterLastRow = !scanner.next();
+            if (!isAfterLastRow) {
+                boolean isDamageExpected = damagedTableIds.contains(tableId);
+                try {
+                    checkRow(scanner, visitor, isDamageExpected);
+                } catch (DriftException | DecodingException damage) {
+                    if (!isDamageExpected) {
+                        throw damage;
+                    }
+                }
+                return true;
+            }
+        }
+        if (!deferredCells.hasUncheckedCells()) {
+            return false;
+        }
+        scannedBytes += deferredCells.checkNextCell();
+        return true;
+    }
+
+    private void checkRow(RowScanner scanner, RowVisitor visitor, boolean isDamageExpected) {
         byte[] key = scanner.getKey();
         byte[] record = scanner.getRecord();
-        BaseRow row = BaseRow.decodeLiveCells(record);
-        for (Cell cell : row.cells()) {
-            scannedBytes += checksLargeCells && cell.isLarge() ? scanner.loadValue(cell).length : 0;
-        }
         scannedBytes += key.length + record.length;
         tableDigest += Hashes.hashRow(key, record);
+        BaseRow row = BaseRow.decodeLiveCells(record);
         visitor.visitRow(key, record, row, scanner);
+        LargeCellKeys cellKeys = null;
+        for (Cell cell : row.cells()) {
+            if (checksLargeCells && cell.isLarge()) {
+                cellKeys = LargeCellKeys.reuseOrCreate(cellKeys, key);
+                // The scanner reads all values of a row with the first.
+                scannedBytes += scanner.hasLoadedValue() || isDamageExpected
+                        ? scanner.loadValue(cell).length
+                        : deferredCells.addCell(cellKeys, cell);
+            }
+        }
     }
 
     private void finishTable(int tableId) {
