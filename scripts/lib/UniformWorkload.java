@@ -43,6 +43,10 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 record UniformWorkload(CqlSession session, int rowCount) {
+    /** A load of wide partitions is several times as fast. They have the clustering column {@code item}. */
+    private static final int PARTITION_ROW_COUNT = Integer.getInteger("partition.rows", 1);
+
+    private static final List<String> KEY_COLUMNS = PARTITION_ROW_COUNT == 1 ? List.of("id") : List.of("id", "item");
     private static final List<String> VIEW_COLUMNS = List.of("driver", "depot");
     private static final int ROWS_PER_VIEW_PARTITION = 200;
     private static final int MAX_BATCH_BYTES = 64 << 10;
@@ -97,18 +101,29 @@ record UniformWorkload(CqlSession session, int rowCount) {
 
     private void createSchema(int viewCount) {
         session.execute("CREATE KEYSPACE uniform WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
-        session.execute("CREATE TABLE uniform.rows (id int PRIMARY KEY, driver int, depot int, status int, payload blob)");
+        String keyNames = joinKeyColumns("%s", ", ");
+        session.execute("CREATE TABLE uniform.rows (%s, driver int, depot int, status int, payload blob, PRIMARY KEY (%s))"
+                .formatted(joinKeyColumns("%s int", ", "), keyNames));
         for (String column : VIEW_COLUMNS.subList(0, viewCount)) {
-            session.execute(("CREATE MATERIALIZED VIEW uniform.by_%1$s AS SELECT id, driver, depot, status FROM uniform.rows"
-                            + " WHERE %1$s IS NOT NULL AND id IS NOT NULL PRIMARY KEY (%1$s, id)")
-                    .formatted(column));
+            session.execute(("CREATE MATERIALIZED VIEW uniform.by_%1$s AS SELECT %2$s, driver, depot, status FROM uniform.rows"
+                            + " WHERE %1$s IS NOT NULL AND %3$s PRIMARY KEY (%1$s, %2$s)")
+                    .formatted(column, keyNames, joinKeyColumns("%s IS NOT NULL", " AND ")));
         }
+    }
+
+    private static String joinKeyColumns(String format, String separator) {
+        return String.join(separator, KEY_COLUMNS.stream().map(format::formatted).toList());
+    }
+
+    private static BoundStatement bindKey(BoundStatement statement, int rowIndex) {
+        BoundStatement result = statement.setInt("id", rowIndex / PARTITION_ROW_COUNT);
+        return PARTITION_ROW_COUNT == 1 ? result : result.setInt("item", rowIndex % PARTITION_ROW_COUNT);
     }
 
     /** Each batch has rows of one range, so that it is one log entry. */
     private void loadRows(int startId, int endId, int payloadBytes, int rangeCount, int hotPercent) {
-        PreparedStatement insert =
-                session.prepare("INSERT INTO uniform.rows (id, driver, depot, status, payload) VALUES (?, ?, ?, 0, ?)");
+        PreparedStatement insert = session.prepare("INSERT INTO uniform.rows (driver, depot, status, payload, %s) VALUES (?, ?, 0, ?, %s)"
+                .formatted(joinKeyColumns("%s", ", "), joinKeyColumns(":%s", ", ")));
         int batchRowCount = Math.ceilDiv(MAX_BATCH_BYTES, 512 + payloadBytes);
         Map<Long, List<BatchableStatement<?>>> batchesByRange = new HashMap<>();
         Semaphore permits = new Semaphore(MAX_CONCURRENT_BATCHES);
@@ -117,8 +132,9 @@ record UniformWorkload(CqlSession session, int rowCount) {
             byte[] payload = new byte[payloadBytes];
             random.nextBytes(payload);
             BoundStatement row = random.nextInt(100) < hotPercent
-                    ? insert.bind(id, 0, 0, ByteBuffer.wrap(payload))
-                    : insert.bind(id, drawViewKey(random), drawViewKey(random), ByteBuffer.wrap(payload));
+                    ? insert.bind(0, 0, ByteBuffer.wrap(payload))
+                    : insert.bind(drawViewKey(random), drawViewKey(random), ByteBuffer.wrap(payload));
+            row = bindKey(row, id);
             long token = ((Murmur3Token) new Murmur3TokenFactory().hash(row.getRoutingKey())).getValue();
             long range = Math.unsignedMultiplyHigh(token ^ Long.MIN_VALUE, rangeCount);
             batchesByRange.computeIfAbsent(range, _ -> new ArrayList<>()).add(row);
@@ -152,7 +168,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
     /** An open loop, timed from its schedule. A third of the updates change a view key. */
     private void updateRows(int rate) {
         List<PreparedStatement> updates = List.of("driver", "depot", "status", "status", "status", "status").stream()
-                .map(column -> session.prepare("UPDATE uniform.rows SET " + column + " = ? WHERE id = ?"))
+                .map(column -> session.prepare("UPDATE uniform.rows SET " + column + " = ? WHERE " + joinKeyColumns("%s = ?", " AND ")))
                 .toList();
         CompletableFuture<?> start = CompletableFuture.runAsync(IO::readln, Thread::startVirtualThread);
         CompletableFuture<?> end = start.thenRunAsync(IO::readln, Thread::startVirtualThread);
@@ -167,7 +183,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
             permits.acquireUninterruptibly();
             boolean isMeasured = start.isDone();
             PreparedStatement update = updates.get(random.nextInt(updates.size()));
-            session.executeAsync(update.bind(drawViewKey(random), random.nextInt(rowCount)))
+            session.executeAsync(bindKey(update.bind(drawViewKey(random)), random.nextInt(rowCount)))
                     .whenComplete((_, failure) -> {
                         if (isMeasured) {
                             latencyNanos.recordValue(Math.max(0, System.nanoTime() - dueNanos));

@@ -20,7 +20,7 @@ PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 TLS_SETTING = "require_credentials=true"
 POLL_SECONDS = 0.1
 TIMEOUT_SECONDS = 900
-WARM_UP_SECONDS = 12
+WARM_UP_SECONDS = 30
 
 # A node looks for ranges that need a store of their own every 10 s.
 SETTLING_SECONDS = 12
@@ -29,13 +29,18 @@ SETTLING_SECONDS = 12
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--rows", type=int, default=1_000_000, help="rows of the base table")
+    parser.add_argument("--partition-rows", type=int, default=1, help="rows of each base partition")
     parser.add_argument("--payload-bytes", type=int, default=6400, help="size of the blob in each row")
     parser.add_argument("--views", type=int, choices=range(3), default=0, help="views without the blob")
-    parser.add_argument("--hot-percent", type=int, default=0, help="share of the loaded rows in one partition of each view")
+    parser.add_argument(
+        "--hot-percent", type=int, default=0, help="share of the loaded rows in one partition of each view"
+    )
     parser.add_argument("--flushes", type=int, default=1, help="forced flushes during the load")
     parser.add_argument("--ranges", type=int, default=4, help="a power of two")
     parser.add_argument("--rate", type=int, default=0, help="uniform updates/s during the restores")
-    parser.add_argument("--eviction-seconds", type=float, help="interval at which the stores' files are evicted from the page cache")
+    parser.add_argument(
+        "--eviction-seconds", type=float, help="interval at which the stores' files are evicted from the page cache"
+    )
     parser.add_argument("--directory", default="/var/tmp", help="parent of the cluster's directory")
     parser.add_argument("--address-prefix", default="127.0.10", help="of the nodes")
     parser.add_argument("cluster_options", nargs="*", help="after --, more arguments of `rangeview cluster start`")
@@ -98,6 +103,7 @@ class Cluster:
         distribution = os.environ.get("RANGEVIEW_DISTRIBUTION", PROJECT_DIRECTORY / "cli/target/builds/current")
         java = [f"{os.environ['JAVA_HOME']}/bin/java", "-XX:+UseZGC", "-Xmx2g", "-cp", f"{distribution}/rangeview.jar"]
         java += ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
+        java += [f"-Dpartition.rows={self.arguments.partition_rows}"]
         java += [f"-Dcluster.directory={self.directory}/cluster"] if self.tls_context else []
         source = str(PROJECT_DIRECTORY / "scripts/lib/UniformWorkload.java")
         return [*java, source, f"{self.arguments.address_prefix}.1", mode, *map(str, (self.arguments.rows, *numbers))]
@@ -125,7 +131,9 @@ class Cluster:
         if not self.arguments.rate:
             yield
             return
-        with subprocess.Popen(self.create_client_command("update", self.arguments.rate), bufsize=0, stdin=subprocess.PIPE) as client:
+        with subprocess.Popen(
+            self.create_client_command("update", self.arguments.rate), bufsize=0, stdin=subprocess.PIPE
+        ) as client:
             assert client.stdin
             time.sleep(WARM_UP_SECONDS)
             client.stdin.write(b"\n")
@@ -188,7 +196,9 @@ class Cluster:
         print("check: no drift")
 
     def list_process_directories(self) -> list[Path]:
-        return [Path("/proc", (self.directory / f"node{number}/pid").read_text().strip()) for number in self.node_numbers]
+        return [
+            Path("/proc", (self.directory / f"node{number}/pid").read_text().strip()) for number in self.node_numbers
+        ]
 
     def list_thread_directories(self, name_part: str) -> list[Path]:
         threads = [thread for process in self.list_process_directories() for thread in process.glob("task/*")]
