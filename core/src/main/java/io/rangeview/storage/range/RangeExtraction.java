@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>From the start, each flush writes the range's changes to both stores.
- *   <li>Between two flushes, a step copies the next records. So it never replaces a newer value.
+ *   <li>Between two flushes, a step copies the next records that the new store lacks. So it never replaces a newer value.
  *   <li>Snapshots of both stores are compared, and the routing changes.
  * </ol>
  *
@@ -123,15 +123,24 @@ final class RangeExtraction implements AutoCloseable {
         }
     }
 
+    /** Skips the records that flushes have written to the target. Otherwise a range that grows faster than it is copied would never be finished. */
     private void copyRecords(WriteSink sink) {
         Part part = remainingParts.removeFirst();
         try (StoreSnapshot snapshot = source.openResolvedSnapshot();
-                StoreIterator records = openIterator(snapshot, part)) {
+                StoreIterator records = openIterator(snapshot, part);
+                StoreIterator targetRecords = openIterator(target.files().getDatabase(), part)) {
+            byte[] targetKey = targetRecords.next() ? targetRecords.getKey() : null;
             while (records.next()) {
                 byte[] key = records.getKey();
-                byte[] value = records.getValue();
-                sink.put(part.family(), key, value);
-                if (endsStep(part, key, value)) {
+                int byteCount = key.length;
+                if (Arrays.equals(key, targetKey)) {
+                    targetKey = targetRecords.next() ? targetRecords.getKey() : null;
+                } else {
+                    byte[] value = records.getValue();
+                    sink.put(part.family(), key, value);
+                    byteCount += value.length;
+                }
+                if (endsStep(part, key, byteCount)) {
                     return;
                 }
             }
@@ -150,7 +159,7 @@ final class RangeExtraction implements AutoCloseable {
                 isEqual = actual.next()
                         && Arrays.equals(actual.getKey(), key)
                         && BlobStore.mayHaveEqualValues(part.family(), value, actual.getValue());
-                if (isEqual && endsStep(part, key, value)) {
+                if (isEqual && endsStep(part, key, key.length + value.length)) {
                     return;
                 }
             }
@@ -161,8 +170,8 @@ final class RangeExtraction implements AutoCloseable {
     }
 
     /** Counts a record. If it is the step's last, the rest of {@code part} becomes the next. */
-    private boolean endsStep(Part part, byte[] key, byte[] value) {
-        stepBytes += key.length + value.length;
+    private boolean endsStep(Part part, byte[] key, int byteCount) {
+        stepBytes += byteCount;
         boolean isLast = stepBytes >= router.getOptions().stepBytes();
         if (isLast) {
             remainingParts.addFirst(new Part(part.family(), part.keys().withStart(KeyRange.getSuccessor(key))));

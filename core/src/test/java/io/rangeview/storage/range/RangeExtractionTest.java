@@ -1,5 +1,10 @@
 package io.rangeview.storage.range;
 
+import io.rangeview.storage.LargeCellScan;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.Family;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static io.rangeview.storage.range.RangeFixture.describeRange;
 import static io.rangeview.storage.range.RangeFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +92,60 @@ final class RangeExtractionTest {
             Optional.ofNullable(grants.poll()).ifPresent(Runnable::run);
         }
         assertThat(crashCount).isGreaterThan(4);
+    }
+
+    @Test
+    void copiesNoValueThatAFlushHasWrittenDuringTheExtraction() {
+        int oldRowCount = 300;
+        node.loadRange(1, oldRowCount);
+        node.reopenStores();
+        CompletableFuture<Void> firstStep = new CompletableFuture<>();
+        CompletableFuture<Void> growth = new CompletableFuture<>();
+        node.getStores().startMaintenance((_, onGranted) -> {
+            if (node.listRangeDirectories().isEmpty()) {
+                onGranted.run();
+            } else {
+                firstStep.complete(null);
+                var _ = growth.thenRun(onGranted);
+            }
+        });
+        firstStep.join();
+
+        int rowCount = 3000;
+        node.loadRange(1, rowCount);
+        growth.complete(null);
+        waitUntil("the range has its own files", () -> node.getRange(1).hasOwnFiles());
+
+        assertThat(listBlobFiles(node.listRangeDirectories().getFirst()).stream()
+                        .mapToLong(file -> file.toFile().length())
+                        .sum())
+                .isLessThanOrEqualTo((long) (oldRowCount + rowCount) * RangeFixture.TABLE_COUNT * RangeFixture.VALUE_BYTES);
+        node.assertRecords(node.getStores());
+    }
+
+    @Test
+    void scansTheValuesOfAnExtractedRangeInFileOrderAndThenTheBufferedOnes() {
+        node.extractRanges(0);
+        List<byte[]> keys = IntStream.range(0, 5)
+                .mapToObj(index -> RangeFixture.encodeRowKey(0, 1, 2 * index))
+                .toList();
+        node.loadRange(0, 1);
+        WriteSet writes = new WriteSet();
+        writes.put(Family.LARGE_CELLS, keys.get(1), new byte[RangeFixture.VALUE_BYTES]);
+        writes.delete(Family.LARGE_CELLS, keys.get(2));
+        node.write(writes);
+
+        List<Integer> scannedIndexes = new ArrayList<>();
+        try (StoreSnapshot snapshot = node.getRange(0).openSnapshot()) {
+            LargeCellScan scan = snapshot.scanLargeCells(keys);
+            for (int position = 0; position < keys.size(); position++) {
+                LargeCellScan.Value value = scan.readValue(position);
+                scannedIndexes.add(value.index());
+                assertThat(value.bytes().readRaw(value.bytes().getRemaining()))
+                        .isEqualTo(value.index() == 2 ? new byte[0] : snapshot.get(Family.LARGE_CELLS, keys.get(value.index())));
+            }
+        }
+        assertThat(scannedIndexes).containsExactly(3, 4, 0, 1, 2);
     }
 
     @Test

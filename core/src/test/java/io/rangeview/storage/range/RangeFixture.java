@@ -38,6 +38,7 @@ import org.agrona.IoUtil;
 public final class RangeFixture implements AutoCloseable {
     static final RangeLayout LAYOUT = new RangeLayout(4);
     static final int TABLE_COUNT = 2;
+    static final int VALUE_BYTES = 2000;
 
     private final Path directory;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -250,7 +251,7 @@ public final class RangeFixture implements AutoCloseable {
     private WriteSet createRow(int range, int tableId, int id) {
         WriteSet writes = new WriteSet();
         writes.put(Family.ROWS, encodeRowKey(range, tableId, id), drawBytes(100));
-        writes.put(Family.LARGE_CELLS, encodeRowKey(range, tableId, id), drawBytes(2000));
+        writes.put(Family.LARGE_CELLS, encodeRowKey(range, tableId, id), drawBytes(VALUE_BYTES));
         writes.put(Family.CHANGE_LOG, encodeChangeLogKey(range, id), drawBytes(50));
         writes.put(Family.STATE, encodeStateKey(range), drawBytes(50));
         return writes;
