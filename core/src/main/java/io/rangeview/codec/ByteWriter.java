@@ -2,6 +2,7 @@ package io.rangeview.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -94,6 +95,15 @@ public final class ByteWriter {
     public ByteWriter writeRaw(byte[] bytes, int offset, int byteCount) {
         ensureCapacity(byteCount);
         System.arraycopy(bytes, offset, array, length, byteCount);
+        length += byteCount;
+        return this;
+    }
+
+    /** Writes and consumes the remaining bytes of {@code buffer}. */
+    public ByteWriter writeRaw(ByteBuffer buffer) {
+        int byteCount = buffer.remaining();
+        ensureCapacity(byteCount);
+        buffer.get(array, length, byteCount);
         length += byteCount;
         return this;
     }

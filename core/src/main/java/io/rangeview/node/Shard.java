@@ -53,6 +53,7 @@ import io.rangeview.table.replica.ReplicaEnvironment;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.SchemaQuota;
 import io.rangeview.table.replica.StepScheduler;
+import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
@@ -361,7 +362,8 @@ final class Shard {
                 queueBytes,
                 shared.memory(),
                 shared.largeEntryPermits(),
-                disk);
+                disk,
+                FileChunk.createBufferPool(runtime.shardCount()));
     }
 
     private ProposerEnvironment createProposerEnvironment() {

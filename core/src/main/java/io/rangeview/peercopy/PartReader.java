@@ -84,7 +84,9 @@ final class PartReader implements AutoCloseable {
         LargeCellScan.Value value = requireNonNull(valueScan).readValue(readValueCount++);
         PartCell cell = cells.get(value.index());
         if (LargeCells.isValueOf(cell.cell(), value.bytes())) {
-            return value;
+            return new LargeCellScan.Value(
+                    value.index(),
+                    new ByteReader(value.bytes().readRaw(value.bytes().getRemaining())));
         }
         // An earlier store format may have the cell under another key.
         return new LargeCellScan.Value(

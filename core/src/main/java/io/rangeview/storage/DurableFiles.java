@@ -37,8 +37,7 @@ public final class DurableFiles {
         Directories.sync(getParent(file));
     }
 
-    /** Writes {@code content} at the channel's position, without a sync. */
-    public static void writeFully(FileChannel channel, byte[] content) throws IOException {
+    private static void writeFully(FileChannel channel, byte[] content) throws IOException {
         for (int offset = 0; offset < content.length; ) {
             offset +=
                     channel.write(ByteBuffer.wrap(content, offset, Math.min(MAX_WRITE_BYTES, content.length - offset)));

@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import java.nio.ByteBuffer;
+
 /**
  * A copy of another node's {@link RangeCheckpoint}. It is no part of the node's stores until {@link #installStore}, and a crash before
  * that keeps the files that were complete. One thread uses it at a time, and all methods block on the disk.
@@ -15,7 +17,7 @@ public interface IncomingFiles extends AutoCloseable {
     FileList startCopy(FileList files);
 
     /** Adds the next part of a file, which is durable once it has its listed size. */
-    void appendToFile(String name, byte[] bytes);
+    void appendToFile(String name, ByteBuffer bytes);
 
     /**
      * Returns the records that the files hold.

@@ -6,7 +6,7 @@ import io.rangeview.codec.ByteReader;
 public interface LargeCellScan {
     /**
      * @param index of the cell's key in the list
-     * @param bytes are as {@link StoreReader#get} returns them, but empty if the cell is missing. They stay valid
+     * @param bytes are as {@link StoreReader#get} returns them, but empty if the cell is missing. They are valid until the next read
      */
     record Value(int index, ByteReader bytes) {}
 

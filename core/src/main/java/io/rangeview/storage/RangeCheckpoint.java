@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import java.nio.ByteBuffer;
+
 /** The files of one range at one moment. They stay readable until it is closed. One thread uses it at a time. */
 public interface RangeCheckpoint extends AutoCloseable {
     FileList listFiles();
@@ -7,8 +9,8 @@ public interface RangeCheckpoint extends AutoCloseable {
     /** Returns the records that the files hold. Closing the checkpoint closes it. */
     StoreSnapshot getSnapshot();
 
-    /** Returns a part of a listed file. It blocks on the disk. */
-    byte[] readFile(String name, long offset, int length);
+    /** Fills {@code output} with a part of a listed file. It blocks on the disk. */
+    void readFile(String name, long offset, ByteBuffer output);
 
     /** Never blocks. */
     @Override

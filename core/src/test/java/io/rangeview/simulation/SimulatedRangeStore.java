@@ -16,8 +16,8 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Hashes;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -141,8 +141,8 @@ final class SimulatedRangeStore extends ForwardingRangeStore {
         }
 
         @Override
-        public byte[] readFile(String name, long offset, int length) {
-            return Arrays.copyOfRange(requireNonNull(files.get(name)), (int) offset, (int) offset + length);
+        public void readFile(String name, long offset, ByteBuffer output) {
+            output.put(requireNonNull(files.get(name)), (int) offset, output.remaining());
         }
 
         @Override
@@ -170,7 +170,7 @@ final class SimulatedRangeStore extends ForwardingRangeStore {
         }
 
         @Override
-        public void appendToFile(String name, byte[] bytes) {
+        public void appendToFile(String name, ByteBuffer bytes) {
             if (partialFile.writeRaw(bytes).getLength()
                     == requireNonNull(expectedFiles.sizesByName().get(name))) {
                 files.put(name, partialFile.toByteArray());

@@ -104,6 +104,10 @@ final class BlobFiles implements AutoCloseable {
         return duplicateIndex;
     }
 
+    ReadBuffers getReadBuffers() {
+        return readBuffers;
+    }
+
     FileGroups getGroups() {
         return groups;
     }

@@ -1,7 +1,7 @@
 package io.rangeview.storage.blob;
 
-import io.rangeview.codec.Checksums;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.Checksums;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
  * files hold them. The cells that have no such location come last. Those, and any with a wrong checksum, are read by their keys.
  */
 final class FileOrderScan implements LargeCellScan {
-    private static final int MAX_EXTENT_BYTES = 128 << 10;
+    static final int MAX_EXTENT_BYTES = 128 << 10;
 
-    /** Bounds the unused bytes that a returned value keeps on the heap. The page cache has most of a larger gap anyway. */
-    private static final int MAX_GAP_BYTES = 1 << 10;
+    /** A smaller gap has no page that the disk would not read anyway. */
+    private static final int MAX_GAP_BYTES = 4095;
 
     private static final int PREFETCH_BYTES = 2 << 20;
 
     private final IntFunction<Value> keyedReader;
+    private final ReadBuffers buffers;
     private final List<Location> locations = new ArrayList<>();
     private final IntArrayList otherIndexes = new IntArrayList();
     private final ArrayDeque<Extent> prefetchedExtents = new ArrayDeque<>();
@@ -38,7 +39,8 @@ final class FileOrderScan implements LargeCellScan {
     private long prefetchedBytes;
     private int extentEndPosition;
     private int extentOffset;
-    private byte @Nullable [] extentBytes;
+    private byte[] extentBytes = new byte[0];
+    private boolean isExtentReadable;
 
     private record Location(int index, BlobFile file, int offset, int length, int checksum) {
         long getOrder() {
@@ -52,6 +54,7 @@ final class FileOrderScan implements LargeCellScan {
     /** {@code keyedReader} reads the value of an index of {@code keys}. */
     FileOrderScan(StoreReader references, BlobFiles files, List<byte[]> keys, IntFunction<Value> keyedReader) {
         this.keyedReader = keyedReader;
+        this.buffers = files.getReadBuffers();
         if (!keys.isEmpty()) {
             findLocations(references, files, keys);
         }
@@ -68,7 +71,7 @@ final class FileOrderScan implements LargeCellScan {
         }
         Location location = locations.get(position);
         int offset = location.offset() - extentOffset;
-        return extentBytes != null
+        return isExtentReadable
                         && Checksums.computeCrc32c(extentBytes, offset, location.length()) == location.checksum()
                 ? new Value(location.index(), new ByteReader(extentBytes, offset, location.length()))
                 : keyedReader.apply(location.index());
@@ -85,7 +88,8 @@ final class FileOrderScan implements LargeCellScan {
                 if (reference == null || file == null) {
                     otherIndexes.addInt(index);
                 } else {
-                    locations.add(new Location(index, file, reference.offset(), reference.length(), reference.checksum()));
+                    locations.add(
+                            new Location(index, file, reference.offset(), reference.length(), reference.checksum()));
                 }
             }
         }
@@ -102,11 +106,15 @@ final class FileOrderScan implements LargeCellScan {
         prefetchedBytes -= extent.length();
         extentEndPosition = extent.endPosition();
         extentOffset = extent.offset();
+        if (extentBytes.length < extent.length() || extentBytes.length > 2 * MAX_EXTENT_BYTES) {
+            extentBytes = new byte[extent.length()];
+        }
         try {
-            extentBytes = extent.file().content().readBytes(extent.offset(), extent.length());
+            isExtentReadable =
+                    buffers.tryReadBytes(extent.file().content(), extent.offset(), extentBytes, extent.length());
         } catch (CorruptionException _) {
             // The reads by key find the damaged values.
-            extentBytes = null;
+            isExtentReadable = false;
         }
     }
 

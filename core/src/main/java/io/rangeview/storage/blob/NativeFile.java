@@ -19,7 +19,6 @@ import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.StampedLock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is open for reading, without the kernel's readahead. Thread-safe. A {@code FileChannel} can neither advise
@@ -78,20 +77,14 @@ public final class NativeFile implements AutoCloseable {
         }
     }
 
-    /** Returns {@code length} bytes from {@code offset}, or null if the file ends before that. */
-    byte @Nullable [] readBytes(long offset, int length) {
-        try (Arena arena = Arena.ofConfined()) {
-            return readBytes(offset, length, arena);
-        }
-    }
-
-    byte @Nullable [] readBytes(long offset, int length, SegmentAllocator allocator) {
+    /** Reads {@code length} bytes from {@code offset} into the start of {@code output}, unless the file ends before that. */
+    boolean tryReadBytes(long offset, byte[] output, int length, SegmentAllocator allocator) {
         MemorySegment callState = allocator.allocate(CALL_STATE);
         MemorySegment buffer = allocator.allocate(length);
         for (MemorySegment rest = buffer; rest.byteSize() > 0; ) {
             long byteCount = readOnce(callState, rest, offset + length - rest.byteSize());
             if (byteCount == 0) {
-                return null;
+                return false;
             } else if (byteCount > 0) {
                 rest = rest.asSlice(byteCount);
             } else if (callState.get(JAVA_INT, ERRNO_OFFSET) == EIO) {
@@ -101,9 +94,8 @@ public final class NativeFile implements AutoCloseable {
                 throw createFailure("read", callState);
             }
         }
-        byte[] bytes = new byte[length]; // MemorySegment.toArray uses reflection in each call.
-        MemorySegment.copy(buffer, JAVA_BYTE, 0, bytes, 0, length);
-        return bytes;
+        MemorySegment.copy(buffer, JAVA_BYTE, 0, output, 0, length);
+        return true;
     }
 
     /** Starts to read a part of the file into the page cache. */

@@ -1,9 +1,8 @@
 package io.rangeview.storage.buffer;
 
-import org.agrona.collections.IntArrayList;
-import io.rangeview.storage.LargeCellScan;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,9 +78,11 @@ final class LayeredSnapshot implements StoreSnapshot {
         IntArrayList flushedIndexes = new IntArrayList();
         IntArrayList bufferedIndexes = new IntArrayList();
         for (int index = 0; index < keys.size(); index++) {
-            (findInBuffers(Family.LARGE_CELLS, keys.get(index)) == null ? flushedIndexes : bufferedIndexes).addInt(index);
+            (findInBuffers(Family.LARGE_CELLS, keys.get(index)) == null ? flushedIndexes : bufferedIndexes)
+                    .addInt(index);
         }
-        LargeCellScan flushedCells = databaseSnapshot.scanLargeCells(flushedIndexes.stream().map(keys::get).toList());
+        LargeCellScan flushedCells = databaseSnapshot.scanLargeCells(
+                flushedIndexes.stream().map(keys::get).toList());
         LargeCellScan keyedReader = StoreSnapshot.super.scanLargeCells(keys);
         return position -> {
             if (position >= flushedIndexes.size()) {

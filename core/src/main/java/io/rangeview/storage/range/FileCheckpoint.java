@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Links to the table files of a dedicated store, and a snapshot that keeps its blob files. */
 final class FileCheckpoint implements RangeCheckpoint {
-    /** The JDK reads through a direct buffer, which the thread then keeps. */
-    private static final int MAX_READ_BYTES = 256 << 10;
-
     private final RangeDirectories directories;
     private final Path storeDirectory;
     private final Path directory;
@@ -73,7 +70,8 @@ final class FileCheckpoint implements RangeCheckpoint {
     }
 
     @Override
-    public byte[] readFile(String name, long offset, int length) {
+    public void readFile(String name, long offset, ByteBuffer output) {
+        int length = output.remaining();
         Path path = requireNonNull(pathsByName.get(name), name);
         try {
             if (openFile == null || !path.equals(openPath)) {
@@ -81,17 +79,12 @@ final class FileCheckpoint implements RangeCheckpoint {
                 openFile = FileChannel.open(path);
                 openPath = path;
             }
-            byte[] bytes = new byte[length];
-            for (int readBytes = 0; readBytes < length; ) {
-                int byteCount = openFile.read(
-                        ByteBuffer.wrap(bytes, readBytes, Math.min(MAX_READ_BYTES, length - readBytes)),
-                        offset + readBytes);
-                if (byteCount < 0) {
-                    throw new EOFException("the file ends at offset " + (offset + readBytes));
+            while (output.hasRemaining()) {
+                long position = offset + length - output.remaining();
+                if (openFile.read(output, position) < 0) {
+                    throw new EOFException("the file ends at offset " + position);
                 }
-                readBytes += byteCount;
             }
-            return bytes;
         } catch (IOException exception) {
             String message = "cannot read " + length + " bytes at offset " + offset + " of " + path + ": " + exception;
             throw exception instanceof EOFException

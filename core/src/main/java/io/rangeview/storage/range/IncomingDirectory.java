@@ -8,7 +8,6 @@ import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
 import io.rangeview.storage.DurableFile;
-import io.rangeview.storage.DurableFiles;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.FileList;
 import io.rangeview.storage.IncomingFiles;
@@ -17,6 +16,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.NativeFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +104,8 @@ final class IncomingDirectory implements IncomingFiles {
     }
 
     @Override
-    public void appendToFile(String fileName, byte[] bytes) {
+    public void appendToFile(String fileName, ByteBuffer bytes) {
+        int byteCount = bytes.remaining();
         long fileBytes = requireNonNull(missingFiles.sizesByName().get(fileName), fileName);
         Path partialPath = directory.resolve(PARTIAL_FILE);
         try {
@@ -114,14 +115,16 @@ final class IncomingDirectory implements IncomingFiles {
                         new NativeFile(partialPath, new Semaphore(1)));
             }
             FileChannel channel = partialFile.channel();
-            DurableFiles.writeFully(channel, bytes);
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
             long endOffset = channel.position();
             if (endOffset >= fileBytes) {
                 channel.force(false);
                 partialFile.close();
                 partialFile = null;
                 Files.move(partialPath, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
-            } else if (endOffset % WRITEBACK_BYTES < bytes.length) {
+            } else if (endOffset % WRITEBACK_BYTES < byteCount) {
                 partialFile.writeback().startWriteback(endOffset);
             }
         } catch (IOException exception) {

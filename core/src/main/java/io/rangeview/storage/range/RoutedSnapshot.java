@@ -1,8 +1,8 @@
 package io.rangeview.storage.range;
 
-import io.rangeview.storage.LargeCellScan;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.blob.BlobStore;

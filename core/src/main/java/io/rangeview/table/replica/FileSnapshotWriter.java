@@ -61,7 +61,7 @@ final class FileSnapshotWriter implements AutoCloseable {
             cursor = new FileCursor(files.startCopy(allFiles));
         } else if (chunk instanceof FileChunk.Content content && files != null && cursor != null) {
             cursor.advancePast(content);
-            files.appendToFile(content.fileName(), content.bytes());
+            files.appendToFile(content.fileName(), content.getTail());
         } else {
             throw new DecodingException("a copy of files must have one header, as its first chunk");
         }

@@ -5,6 +5,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.memory.BufferPool;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
@@ -35,7 +36,8 @@ public record ReplicaEnvironment(
         long queueBytes,
         MemoryAccounts memory,
         LargeEntryPermits largeEntryPermits,
-        DiskReservations disk) {
+        DiskReservations disk,
+        BufferPool fileBuffers) {
     ClusterMetadata getMetadata() {
         return metadataSupplier.get();
     }

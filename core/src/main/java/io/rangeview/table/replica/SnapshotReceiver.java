@@ -368,7 +368,14 @@ final class SnapshotReceiver {
             fileWriter = new FileSnapshotWriter(store, member.getKeyspace(), marker.epoch());
         }
         FileSnapshotWriter writer = fileWriter;
-        runFileTask(writer, () -> new StoredFileChunk(writer.storeChunk(chunk), getFreeBytes() == 0), stored -> {
+        Supplier<StoredFileChunk> task = () -> {
+            try {
+                return new StoredFileChunk(writer.storeChunk(chunk), getFreeBytes() == 0);
+            } finally {
+                chunk.releaseBuffer(environment.fileBuffers());
+            }
+        };
+        runFileTask(writer, task, stored -> {
             environment.counters().add(Counters.Counter.RESTORED_BYTES, chunk.countBytes());
             if (stored.isLast()) {
                 closeTransfer();
@@ -471,7 +478,7 @@ final class SnapshotReceiver {
         @Override
         public void handleChunk(ByteReader content, Runnable acknowledgement) {
             hasReceivedChunk = true;
-            switch (TransferredChunk.readFrom(content)) {
+            switch (TransferredChunk.readFrom(content, environment.fileBuffers())) {
                 case FileChunk chunk -> storeFileChunk(chunk, acknowledgement);
                 case SnapshotChunk chunk -> handleRows(chunk, acknowledgement);
             }

@@ -44,13 +44,10 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     /** The changed rows of this many snapshots, which a shard may serve at once, share the limit of {@link #changedRowMemory}. */
     private static final int SNAPSHOTS_PER_ACCOUNT = 4;
 
-    /** The event loop only copies such a chunk, and each costs six wake-ups of threads. */
-    private static final int FILE_CHUNK_BYTES = 2 * ChunkSource.CHUNK_BYTES;
-
     /** A busy node delays each task of a background worker, so one task reads up to this many chunks, and ends at {@link #READ_AHEAD_BYTES}. */
     private static final int READ_AHEAD_CHUNKS = 8;
 
-    private static final int READ_AHEAD_BYTES = 2 * FILE_CHUNK_BYTES;
+    private static final int READ_AHEAD_BYTES = 2 * FileChunk.MAX_BYTES;
 
     private final ReplicaEnvironment environment;
     private final Stores stores;
@@ -158,6 +155,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         public void close() {
             setChangedRowBytes(0);
             addUnsentBytes(-unsentBytes);
+            unsentChunks.forEach(unsent -> unsent.chunk().release().run());
             if (scan != null) {
                 scan.close();
             }
@@ -297,9 +295,14 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 fileCursor = new FileCursor(files.listFiles().subtractFiles(requireNonNull(request.heldFiles())));
                 content = new FileChunk.Header(files.listFiles());
             } else {
-                content = fileCursor.readContent(files, environment.faults().getChunkSize(FILE_CHUNK_BYTES));
+                content = fileCursor.readContent(
+                        files, environment.faults().getChunkSize(FileChunk.MAX_BYTES), environment.fileBuffers());
             }
-            return new Chunk(content, content.countBytes(), fileCursor.isAtEnd());
+            return new Chunk(
+                    content,
+                    content.countBytes(),
+                    fileCursor.isAtEnd(),
+                    () -> content.releaseBuffer(environment.fileBuffers()));
         }
 
         private void startRead(RangeScan openedScan, Consumer<@Nullable Chunk> callback) {
@@ -374,6 +377,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             Chunk chunk = next.chunk();
             addUnsentBytes(-chunk.byteCount());
             if (replica.isClosed()) {
+                chunk.release().run();
                 callback.accept(null);
                 return;
             }

@@ -1,6 +1,7 @@
 package io.rangeview.table.snapshot;
 
 import io.rangeview.codec.DecodingException;
+import io.rangeview.memory.BufferPool;
 import io.rangeview.storage.FileList;
 import io.rangeview.storage.RangeCheckpoint;
 import java.util.SortedMap;
@@ -20,10 +21,11 @@ public final class FileCursor {
     }
 
     /** Reads up to {@code maxBytes} of the current file, and advances. It blocks on the disk. */
-    public FileChunk.Content readContent(RangeCheckpoint checkpoint, int maxBytes) {
+    public FileChunk.Content readContent(RangeCheckpoint checkpoint, int maxBytes, BufferPool buffers) {
         String name = remainingSizesByName.firstKey();
         var content = new FileChunk.Content(
-                name, offset, checkpoint.readFile(name, offset, (int) Math.min(maxBytes, getRemainingFileBytes())));
+                name, offset, buffers.acquireBuffer((int) Math.min(maxBytes, getRemainingFileBytes())));
+        checkpoint.readFile(name, offset, content.getTail());
         advancePast(content);
         return content;
     }

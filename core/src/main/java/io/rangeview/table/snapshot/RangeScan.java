@@ -1,7 +1,5 @@
 package io.rangeview.table.snapshot;
 
-import io.rangeview.table.row.LargeCellKeys;
-import io.rangeview.table.row.LargeCellCheck;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -19,6 +17,8 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.LargeCellCheck;
+import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.RowScanner;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.state.RangeState;

@@ -39,9 +39,7 @@ final class BulkQueue {
     /** Drops the frame only if its sender has ignored {@link #runWhenWritable} and the shard's budget is used up. */
     void queueFrame(int type, Encodable payload) {
         if (!isClosed && budget.canGrowQueue(queuedBytes)) {
-            frameWriter.appendFrame(type, payload);
-            ByteBuf frame = socket.alloc().directBuffer(frameWriter.getLength());
-            frameWriter.drainTo(frame);
+            ByteBuf frame = frameWriter.encodeFrame(type, payload, socket.alloc());
             frames.add(frame);
             addQueuedBytes(frame.readableBytes());
             writeTask.requestRun();

@@ -4,8 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.codec.SplitEncodable;
 import io.rangeview.transport.Transport;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the frames of one turn into one reused array. A frame is
@@ -41,11 +44,24 @@ final class FrameWriter {
 
     /** Appends one frame, or nothing if encoding throws. */
     void appendFrame(int type, Encodable payload) {
+        appendFrameHead(type, payload, null);
+    }
+
+    /** Returns one frame in a buffer of its own. This writer must be empty, and stays so. */
+    ByteBuf encodeFrame(int type, Encodable payload, ByteBufAllocator allocator) {
+        ByteBuffer tail = payload instanceof SplitEncodable split ? split.getTail() : null;
+        appendFrameHead(type, payload instanceof SplitEncodable split ? split::writeHeadTo : payload, tail);
+        ByteBuf frame = allocator.directBuffer(getLength() + (tail == null ? 0 : tail.remaining()));
+        drainTo(frame);
+        return tail == null ? frame : frame.writeBytes(tail);
+    }
+
+    private void appendFrameHead(int type, Encodable payload, @Nullable ByteBuffer tail) {
         int frameOffset = writer.getLength();
         try {
             writer.writeLong(0).writeByte(type);
             payload.writeTo(writer);
-            fillHeader(frameOffset);
+            fillHeader(frameOffset, tail);
         } catch (RuntimeException exception) {
             writer.truncate(frameOffset);
             throw exception;
@@ -85,14 +101,18 @@ final class FrameWriter {
         }
     }
 
-    private void fillHeader(int frameOffset) {
-        int payloadLength = writer.getLength() - frameOffset - HEADER_BYTES;
+    private void fillHeader(int frameOffset, @Nullable ByteBuffer tail) {
+        int headLength = writer.getLength() - frameOffset - HEADER_BYTES;
+        int payloadLength = headLength + (tail == null ? 0 : tail.remaining());
         if (payloadLength > Transport.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
                     "a message of " + payloadLength + " bytes exceeds the limit of " + Transport.MAX_MESSAGE_BYTES);
         }
         checksum.reset();
-        checksum.update(writer.getArray(), frameOffset + TYPE_OFFSET, payloadLength + 1);
+        checksum.update(writer.getArray(), frameOffset + TYPE_OFFSET, headLength + 1);
+        if (tail != null) {
+            checksum.update(tail.duplicate());
+        }
         writer.setInt(frameOffset, payloadLength);
         writer.setInt(frameOffset + Integer.BYTES, (int) checksum.getValue());
     }

@@ -13,8 +13,13 @@ public interface ChunkSource {
      * One chunk. It is kept until the receiver has stored it, and encoded again if it is lost.
      *
      * @param byteCount about the encoded size of {@code content}
+     * @param release is run once, when {@code content} will not be encoded again
      */
-    record Chunk(Encodable content, long byteCount, boolean isLast) {}
+    record Chunk(Encodable content, long byteCount, boolean isLast, Runnable release) {
+        public Chunk(Encodable content, long byteCount, boolean isLast) {
+            this(content, byteCount, isLast, () -> {});
+        }
+    }
 
     /** Passes the next chunk to {@code callback} on the loop, or null if the transfer cannot go on. */
     void readChunk(Consumer<@Nullable Chunk> callback);

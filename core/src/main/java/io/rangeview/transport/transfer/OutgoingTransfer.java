@@ -88,7 +88,9 @@ final class OutgoingTransfer {
 
     private void releaseChunks(int storedChunkCount) {
         while (firstSequence < storedChunkCount && !window.isEmpty()) {
-            addWindowBytes(-window.removeFirst().byteCount());
+            ChunkSource.Chunk chunk = window.removeFirst();
+            addWindowBytes(-chunk.byteCount());
+            chunk.release().run();
             firstSequence++;
         }
         nextSequence = Math.max(nextSequence, firstSequence);
@@ -139,6 +141,9 @@ final class OutgoingTransfer {
     private void addChunk(ChunkSource.@Nullable Chunk chunk) {
         isReading = false;
         if (isClosed) {
+            if (chunk != null) {
+                chunk.release().run();
+            }
             closeSource();
         } else if (chunk == null) {
             receiver.sendMessage(new TransferMessage.Refusal(id, false));

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.codec.SplitEncodable;
 
 /**
  * The messages of {@link TransferEndpoint}. The receiver draws {@code transferId}. The source draws {@code sessionId}, so
@@ -96,10 +97,7 @@ sealed interface TransferMessage extends Encodable {
 
     /** Returns this message followed by {@code content}. */
     default Encodable appendContent(Encodable content) {
-        return writer -> {
-            writeTo(writer);
-            content.writeTo(writer);
-        };
+        return SplitEncodable.concatenate(this, content);
     }
 
     static TransferMessage readFrom(ByteReader reader) {

@@ -17,13 +17,14 @@ final class NativeFileBudgetTest {
         Semaphore permits = new Semaphore(1);
         try (NativeFile retainedFile = new NativeFile(path, permits);
                 NativeFile reopenedFile = new NativeFile(path, permits)) {
-            assertThat(reopenedFile.readBytes(1, 2)).containsExactly(2, 3);
+            assertThat(new ReadBuffers().readBytes(reopenedFile, 1, 2)).containsExactly(2, 3);
 
             // Only an open descriptor can still read a deleted file.
             Files.delete(path);
 
-            assertThat(retainedFile.readBytes(1, 2)).containsExactly(2, 3);
-            assertThatThrownBy(() -> reopenedFile.readBytes(1, 2)).hasMessageContaining("cannot open");
+            assertThat(new ReadBuffers().readBytes(retainedFile, 1, 2)).containsExactly(2, 3);
+            assertThatThrownBy(() -> new ReadBuffers().readBytes(reopenedFile, 1, 2))
+                    .hasMessageContaining("cannot open");
         }
         assertThat(permits.availablePermits()).isOne();
     }

@@ -15,6 +15,7 @@ import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -147,9 +148,10 @@ final class FileCopyTest {
         try (RangeCheckpoint checkpoint = openCheckpoint();
                 IncomingFiles files = target.getRange(RANGE).openIncomingFiles()) {
             files.startCopy(checkpoint.listFiles()).sizesByName().forEach((name, byteCount) -> {
-                byte[] bytes = checkpoint.readFile(name, 0, Math.toIntExact(byteCount));
+                byte[] bytes = new byte[Math.toIntExact(byteCount)];
+                checkpoint.readFile(name, 0, ByteBuffer.wrap(bytes));
                 bytes[10] = (byte) (name.endsWith(".sst") ? ~bytes[10] : bytes[10]);
-                files.appendToFile(name, bytes);
+                files.appendToFile(name, ByteBuffer.wrap(bytes));
             });
 
             assertThatThrownBy(files::openStore).isInstanceOf(CorruptionException.class);
@@ -177,13 +179,13 @@ final class FileCopyTest {
         for (Map.Entry<String, Long> file :
                 files.startCopy(checkpoint.listFiles()).sizesByName().entrySet()) {
             for (long offset = 0; offset < file.getValue(); offset += 10_000) {
-                byte[] bytes =
-                        checkpoint.readFile(file.getKey(), offset, (int) Math.min(10_000, file.getValue() - offset));
+                byte[] bytes = new byte[(int) Math.min(10_000, file.getValue() - offset)];
+                checkpoint.readFile(file.getKey(), offset, ByteBuffer.wrap(bytes));
                 copiedBytes += bytes.length;
                 if (copiedBytes > maxBytes) {
                     return copiedBytes;
                 }
-                files.appendToFile(file.getKey(), bytes);
+                files.appendToFile(file.getKey(), ByteBuffer.wrap(bytes));
             }
         }
         return copiedBytes;

@@ -1,21 +1,21 @@
 package io.rangeview.storage.range;
 
-import io.rangeview.storage.LargeCellScan;
-import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.Family;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static io.rangeview.storage.range.RangeFixture.describeRange;
 import static io.rangeview.storage.range.RangeFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.storage.Family;
+import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -119,7 +119,8 @@ final class RangeExtractionTest {
         assertThat(listBlobFiles(node.listRangeDirectories().getFirst()).stream()
                         .mapToLong(file -> file.toFile().length())
                         .sum())
-                .isLessThanOrEqualTo((long) (oldRowCount + rowCount) * RangeFixture.TABLE_COUNT * RangeFixture.VALUE_BYTES);
+                .isLessThanOrEqualTo(
+                        (long) (oldRowCount + rowCount) * RangeFixture.TABLE_COUNT * RangeFixture.VALUE_BYTES);
         node.assertRecords(node.getStores());
     }
 
@@ -142,7 +143,10 @@ final class RangeExtractionTest {
                 LargeCellScan.Value value = scan.readValue(position);
                 scannedIndexes.add(value.index());
                 assertThat(value.bytes().readRaw(value.bytes().getRemaining()))
-                        .isEqualTo(value.index() == 2 ? new byte[0] : snapshot.get(Family.LARGE_CELLS, keys.get(value.index())));
+                        .isEqualTo(
+                                value.index() == 2
+                                        ? new byte[0]
+                                        : snapshot.get(Family.LARGE_CELLS, keys.get(value.index())));
             }
         }
         assertThat(scannedIndexes).containsExactly(3, 4, 0, 1, 2);

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.codec.Encodable;
+import io.rangeview.codec.SplitEncodable;
 import io.rangeview.simulation.RetainedBytes;
+import io.rangeview.table.snapshot.FileChunk;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +23,23 @@ class FrameCodecTest {
 
     private final FrameWriter writer = new FrameWriter();
     private final ByteBuf stream = Unpooled.buffer();
+
+    @Test
+    void encodesAMessageWithATailAsTheSameFrameAsItsBytes() {
+        ByteBuffer content = ByteBuffer.allocateDirect(1000).putLong(500, 7);
+        Encodable message =
+                SplitEncodable.concatenate(writer -> writer.writeInt(1), new FileChunk.Content("name", 2, content));
+        byte[] bytes = message.toBytes();
+        var allocator = new UnpooledByteBufAllocator(false);
+
+        ByteBuf actual = new FrameWriter().encodeFrame(3, message, allocator);
+        ByteBuf expected = new FrameWriter().encodeFrame(3, writer -> writer.writeRaw(bytes), allocator);
+
+        assertThat(actual).isEqualTo(expected);
+        assertThat(actual.readableBytes()).isGreaterThan(content.capacity());
+        actual.release();
+        expected.release();
+    }
 
     @Test
     void reassemblesFramesHoweverTheStreamIsSplit() {

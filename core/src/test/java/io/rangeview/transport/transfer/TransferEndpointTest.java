@@ -65,6 +65,7 @@ final class TransferEndpointTest {
         simulator.runFor(Duration.ofSeconds(3));
 
         assertThat(sources.getFirst().closeCount).isOne();
+        assertThat(sources.getFirst().releasedNumbers).hasSize(16).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
@@ -148,13 +149,18 @@ final class TransferEndpointTest {
     }
 
     private final class CountingSource implements ChunkSource {
+        final List<Integer> releasedNumbers = new ArrayList<>();
         int readCount;
         int closeCount;
 
         @Override
         public void readChunk(Consumer<Chunk> callback) {
             int number = readCount++;
-            Chunk chunk = new Chunk(writer -> writer.writeInt(number), Integer.BYTES, readCount == CHUNK_COUNT);
+            Chunk chunk = new Chunk(
+                    writer -> writer.writeInt(releasedNumbers.contains(number) ? -1 : number),
+                    Integer.BYTES,
+                    readCount == CHUNK_COUNT,
+                    () -> releasedNumbers.add(number));
             sourceProcess.getShard(0).loop().execute(() -> callback.accept(chunk));
         }
 
