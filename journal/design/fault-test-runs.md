@@ -250,6 +250,23 @@ Three nodes of `768m` on 7597a36f took 300 `full` writes/s on 20,000 rows, with 
 Most new descriptors are the view store's blob files: each flush adds one, and only those below 64 KiB are merged at this size. The code keeps at most a quarter of the descriptor limit open for them, which the run did not reach.
 The disk use grew in the base store, probably by its change log, which is kept for three hours. So an hour shows no plateau of either. 1,014 writes were refused or timed out, in two minutes in which other clusters saturated the same cores.
 
+A second run, on 406f219d, had a `change_log_retention` of 10 minutes, a constant row count, and no index or stream. The table has the first node.
+
+| Minute | 5 | 15 | 30 | 45 |
+| --- | --- | --- | --- | --- |
+| Base store's large cells, MiB | 132 | 147 | 147 | 148 |
+| Base store's RocksDB blob files, MiB | 15 | 38 | 56 | 50 |
+| View store's large cells, MiB | 132 | 162 | 183 | 188 |
+| View store's blob files | 40 | 58 | 133 | 261 |
+| Base store's files of large cells | 9 | 18 | 29 | 34 |
+| Other descriptors | 169 | 154 | 176 | 173 |
+
+So the disk use levels off once the change log has reached its retention and the blob files their share of garbage. So did that of one node with an index and a stream, which retained 3 minutes.
+No descriptor leaks: all four nodes had exactly one for each file of large cells on the disk, and none for a deleted file.
+
+The file count does not level off within an hour. A view range gets files of its own once it has written 4 MiB, and small files then replace those of the load. The count is bounded by the merging of files
+below 64 KiB or a 4,096th of the store, here at about 3,000, and the descriptors by `DescriptorBudget`. A larger minimum size would rewrite live cells only to save descriptors, so it stays.
+
 ### The reproductions of earlier bugs
 
 Of 135 model-written scripts that are not in the repository, 127 passed on bec058c4. Two show the stock Java driver's [retry](java-driver-retries.md) replacing a later write. Three timed out, and passed when repeated. One needs release 0.1.0.
@@ -283,9 +300,9 @@ A first sweep of about 4,000 seeds ran in four parts on successive builds, from 
 | 671; probably 1320 | The check took an injected skip of a write without effect for a difference of change logs | After such an injection, it ignores that one flag of entries that change no row |
 | 1205 | The check rejected the documented refusal behind a large delete for one kind of write | It accepts that refusal, as for the others. An independent model tester reviewed both changes to checks |
 | 2752 | A restore refuses a stalled batch whose column was dropped later | Open; a known issue |
-| 3671 | Below | Open |
+| 3671 | Below | [Endless snapshots](../bugs/membership/endless-snapshots.md) |
 
 On 6ed298b2, `scripts/simulate --count 4000` had no loss or wrong answer, and two failures. The simulated operator ended 209 stalls with a documented cause.
 
-- `drift` 3671, workload `archive`: a returned replica copied one incremental snapshot after another, each in 13 to 21 s, and never reached the log. That seed divides chunk sizes by 1,468. It is a known issue.
-- `mixed_layouts` 2266, workload `stream`: five replicas were requested 50 ms after one of five nodes was destroyed. No spare node could take its share, and the simulated operator added none.
+- `drift` 3671, workload `archive`: a returned replica copied one snapshot after another, each in 13 to 21 s, and never reached the log. That seed divides chunk sizes by 1,468. It is [fixed](../bugs/membership/endless-snapshots.md).
+- `mixed_layouts` 2266, workload `stream`: five replicas were requested 50 ms after one of five nodes was destroyed. No spare node could take its share, and the simulated operator added none. That request is now [refused](five-replicas.md#a-change-beside-a-dead-node).

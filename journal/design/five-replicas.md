@@ -37,6 +37,16 @@ could replace an intact replica that lists a write without effect. So a verified
 
 The decisions were spread over `ChainVerifier`, `ReplicaAudit` and `RangeMember`, and could be tested only on a cluster. They are now `DriftDetector`, without I/O.
 
+## A change beside a dead node
+
+A dead member counted toward the five nodes. The change then never finished, and the cluster could neither replace nor remove that member.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the failure detector | Not built. The request came 50 ms after the death, and a power loss closes no connection |
+| Change back after `node_down_timeout` | Not built. It would silently undo an operator's decision, and a death just after the change leaves the same state |
+| **Five members must answer a new query within 5 s** | Chosen (`LayoutChange`). It precedes the proposal, so apply is unchanged. After a later death, the waiting command names the node and the remedies |
+
 ## Results
 
 | Run | Result |
