@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * What one shard knows of the view lag of the same shard on all nodes, and so of each view range. A shard sends {@link
  * LoadReport}s only while it lags or is not in full service, so silence means neither.
  *
- * <p>The lag of a view range is that of its second freshest replica: one slow replica merely leaves reads to the other two.
- * A replica that is down, out of service or beyond {@link ServiceLimits#MAX_VIEW_LAG_NANOS} has a fault that no refusal cures, and
- * does not count while another one does.
+ * <p>The lag of a view range is the second highest of its replicas: one slow replica merely leaves reads to the others.
+ * A replica that is out of service or beyond {@link ServiceLimits#MAX_VIEW_LAG_NANOS} has a fault that no refusal cures, and
+ * does not count while another one does. Beside an unreachable replica, one that lags suffices, because all views then need it to prove its base range.
  */
 public final class LoadDirectory {
     /** How often to call {@link #publishReport}. */
@@ -209,19 +209,24 @@ public final class LoadDirectory {
 
     private long computeLagNanos(List<Long> replicaIds) {
         long lowestNanos = Long.MAX_VALUE;
-        long secondLowestNanos = Long.MAX_VALUE;
+        long highestNanos = 0;
+        long secondHighestNanos = 0;
+        boolean areAllReachable = true;
         for (long nodeId : replicaIds) {
             ReceivedReport report = findReport(nodeId);
-            if (transport.isReachable(nodeId)
-                    && (report == null || !report.load().phase().isOutOfService())) {
+            if (!transport.isReachable(nodeId)) {
+                areAllReachable = false;
+            } else if (report == null || !report.load().phase().isOutOfService()) {
                 long lagNanos = report == null ? 0 : report.load().viewLagNanos();
-                secondLowestNanos = Math.min(secondLowestNanos, Math.max(lowestNanos, lagNanos));
                 lowestNanos = Math.min(lowestNanos, lagNanos);
+                if (lagNanos < MAX_VIEW_LAG_NANOS) {
+                    secondHighestNanos = Math.max(secondHighestNanos, Math.min(highestNanos, lagNanos));
+                    highestNanos = Math.max(highestNanos, lagNanos);
+                }
             }
         }
-        if (secondLowestNanos < MAX_VIEW_LAG_NANOS) {
-            return secondLowestNanos;
-        }
-        return lowestNanos == Long.MAX_VALUE ? 0 : lowestNanos;
+        return lowestNanos == Long.MAX_VALUE
+                ? 0
+                : Math.max(lowestNanos, areAllReachable ? secondHighestNanos : highestNanos);
     }
 }

@@ -55,7 +55,7 @@ import io.rangeview.table.replica.SchemaQuota;
 import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.transport.Transport;
-import io.rangeview.view.gate.GateStatus;
+import io.rangeview.view.gate.GateSample;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -151,7 +151,7 @@ final class Shard {
                 maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
         this.applyBacklog = new ApplyBacklog(runtime);
-        this.lagMeter = new ViewLagMeter(runtime, this::sampleViewStatus);
+        this.lagMeter = new ViewLagMeter(runtime, this::sampleGate);
         transport.addPeerListener((_, isReachable) -> {
             if (!isReachable) {
                 lagMeter.recordPeerLoss();
@@ -423,8 +423,8 @@ final class Shard {
         return shared.memory().getAccount(use, runtime.shardIndex());
     }
 
-    private GateStatus sampleViewStatus(int viewId) {
-        return views.sampleRunningStatus(viewId);
+    private GateSample sampleGate(int viewId) {
+        return views.sampleGate(viewId);
     }
 
     private boolean shouldAvoid(long nodeId) {
@@ -436,6 +436,9 @@ final class Shard {
         long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
         long gateLagNanos = lagMeter.measureLagNanos(metadata.schema().getViews(), health.getQueueNanos());
         LoadReport load = lifecycle.handleTick(Math.max(queueLagNanos, gateLagNanos), health.getQueueNanos());
+        if (load.phase().isOutOfService() || connectivity.isIsolated()) {
+            lagMeter.recordAbsence();
+        }
         loads.publishReport(load, metadata.ranges());
         maintenanceBudget.recordWriteLag(Math.max(queueLagNanos, loads.getMaxViewLagNanos()));
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());

@@ -32,7 +32,7 @@ public record GateStatus(
         return condition == Condition.READY;
     }
 
-    boolean isComplete() {
+    public boolean isComplete() {
         return condition.compareTo(Condition.CATCHING_UP) <= 0;
     }
 

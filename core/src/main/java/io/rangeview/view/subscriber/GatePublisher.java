@@ -1,6 +1,9 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.flow.ServiceLimits;
+import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.view.gate.GateSample;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** Computes one shard's gate states for the {@link ViewWriter}'s batches. It visits only the groups of feeds that have changed. */
 final class GatePublisher {
@@ -31,16 +35,24 @@ final class GatePublisher {
         stoppedRanges.addRanges(baseRanges);
     }
 
-    /** See {@link ViewHost#sampleRunningStatus}. */
-    GateStatus sampleRunningStatus(int viewId) {
+    GateSample sampleGate(int viewId, Clock clock) {
         GateStatus status = gate.sampleStatus(viewId, shardIndex);
-        if (!stoppedRanges.containsRange(status.baseRange())) {
-            return status;
+        if (status.isFresh(clock, ServiceLimits.VIEW_LAG_NANOS) || !status.isComplete()) {
+            return new GateSample(status, status);
         }
         GateSummary summary = summariesByViewId.get(viewId);
-        return summary == null
-                ? GateStatus.NOT_HELD
-                : summary.sampleStatus(range -> !stoppedRanges.containsRange(range));
+        if (summary == null) {
+            return new GateSample(GateStatus.NOT_HELD, GateStatus.NOT_HELD);
+        }
+        IntPredicate isRunning = range -> !stoppedRanges.containsRange(range);
+        IntPredicate isHealthy = isRunning.and(range -> !stoppedRanges.dependsOnSlowReplica(range));
+        // Testing each range is expensive, and stopped ones can only raise the median.
+        GateStatus median = summary.sampleMedianStatus(_ -> true, clock);
+        return new GateSample(
+                median.isFresh(clock, ServiceLimits.VIEW_LAG_NANOS)
+                        ? median
+                        : summary.sampleMedianStatus(isRunning, clock),
+                isHealthy.test(status.baseRange()) ? status : summary.sampleWorstStatus(isHealthy));
     }
 
     /** Notes that the status or the view ranges of one of the feed's groups have changed. */

@@ -2,12 +2,14 @@ package io.rangeview.view.subscriber;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.runtime.Clock;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -97,12 +100,41 @@ final class GateSummary {
     }
 
     /** Returns the status of the first held view range as of {@link #computeState}, but only from the base ranges that match {@code isIncluded}. */
-    GateStatus sampleStatus(IntPredicate isIncluded) {
-        int viewRange = Math.max(0, heldRanges.nextSetBit(0));
-        return indexesByViewRanges.values().stream()
-                .filter(index -> index.viewRanges.get(viewRange))
+    GateStatus sampleWorstStatus(IntPredicate isIncluded) {
+        return streamSampledIndexes()
                 .map(index -> index.computeStatus(isIncluded))
-                .reduce(common.computeStatus(isIncluded), GateStatus::combine);
+                .reduce(GateStatus.NO_SEGMENTS, GateStatus::combine);
+    }
+
+    /** Like {@link #sampleWorstStatus}, but without the worse half of those base ranges. */
+    GateStatus sampleMedianStatus(IntPredicate isIncluded, Clock clock) {
+        record StatusCount(GateStatus status, long ageNanos, long rangeCount) {}
+        List<StatusCount> counts = new ArrayList<>();
+        streamSampledIndexes()
+                .forEach(index -> index.baseRangesByStatus.forEach((key, baseRanges) -> {
+                    GateStatus status = key.getStatus(baseRanges.nextSetBit(0));
+                    counts.add(new StatusCount(
+                            status,
+                            status.computeProofAgeNanos(clock),
+                            baseRanges.stream().filter(isIncluded).count()));
+                }));
+        counts.sort(Comparator.comparing((StatusCount count) -> count.status().condition())
+                .thenComparingLong(StatusCount::ageNanos));
+        long remainingCount = counts.stream().mapToLong(StatusCount::rangeCount).sum() / 2;
+        for (StatusCount count : counts.reversed()) {
+            remainingCount -= count.rangeCount();
+            if (remainingCount < 0) {
+                return count.status();
+            }
+        }
+        return GateStatus.NO_SEGMENTS;
+    }
+
+    private Stream<StatusIndex> streamSampledIndexes() {
+        int viewRange = Math.max(0, heldRanges.nextSetBit(0));
+        return Stream.concat(
+                Stream.of(common),
+                indexesByViewRanges.values().stream().filter(index -> index.viewRanges.get(viewRange)));
     }
 
     private void updateFeed(IncomingFeed feed) {

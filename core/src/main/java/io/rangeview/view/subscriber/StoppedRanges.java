@@ -36,6 +36,17 @@ final class StoppedRanges {
         return endNanos != null && environment.runtime().getNowNanos() - endNanos < 0;
     }
 
+    /** A proof needs the delta chains of two replicas, so no change of the source or the leader makes those of such a range timely. */
+    boolean dependsOnSlowReplica(int baseRange) {
+        List<RangePlacement> placements = environment.getMetadata().ranges();
+        if (baseRange >= placements.size()) {
+            return false;
+        }
+        List<Long> replicaIds = placements.get(baseRange).replicas();
+        long slowCount = replicaIds.stream().filter(environment.isSlow()::test).count();
+        return slowCount > 0 && replicaIds.size() - slowCount < 2;
+    }
+
     private void addRange(int baseRange) {
         endNanosByRange.put(baseRange, environment.runtime().getNowNanos() + RETENTION_NANOS);
     }

@@ -8,7 +8,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.storage.space.DiskPriority;
-import io.rangeview.view.gate.GateStatus;
+import io.rangeview.view.gate.GateSample;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.ArrayDeque;
@@ -177,9 +177,9 @@ public final class ViewHost {
         return targetSegments;
     }
 
-    /** Returns the status of this shard's segments of one held view range, without those of base ranges that have no leader. */
-    public GateStatus sampleRunningStatus(int viewId) {
-        return writer.getGatePublisher().sampleRunningStatus(viewId);
+    public GateSample sampleGate(int viewId) {
+        return writer.getGatePublisher()
+                .sampleGate(viewId, environment.runtime().clock());
     }
 
     public void requestProofs() {
