@@ -78,3 +78,45 @@ The nodes now send the challenge, with the same results.
 The last row is the cost. With the default policy, six processes sent 90,000 increments to one counter; all were acknowledged and stored.
 
 That model read the other arguments too, and found no further signal. Two listed limits are costs, as the third review says: an added field, and a speculative execution whose first attempt a busy range has evicted.
+
+## A fifth review, against the drivers
+
+A fifth model, which wrote none of the arguments, read the source of Python 3.25 and Node 4.10, and the bytecode of Java 4.19.4. It checked the arguments on nodes, clocks and Cassandra by reasoning, and they hold as stated above.
+
+| Premise | Evidence | Finding |
+| --- | --- | --- |
+| Java takes a new timestamp for each attempt | `sendRequest` calls `Conversions.toMessage`, which calls the generator | Holds |
+| Node keeps its timestamp | After `Unprepared`, `_retry` clones the request. `BatchRequest.clone` takes a new timestamp | **Not for a batch that is prepared again.** Java's argument covers it, and the known issue now names it. Not reproduced |
+| Python resends equal bytes | `_retry_task` sends the same message. Only the consistency level can change | Holds. [Two attempts](resent-writes.md#without-driver-timestamps-a-failed-attempt) at a challenge failed |
+| The added field is never sent | Python binds once, and `_execute_after_prepare` replaces only the result metadata. Node encodes an `EXECUTE` again, but not a batch | **Did not hold for Node's statements**, which are [fixed](../bugs/cql/prepared-marker-fields.md#the-first-value-of-a-field). For Python, three attempts failed |
+| A busy range would need new state for each client | `EvictedWrites` already has each writer's least lag | **Did not hold.** Any timely write of the session to that range now shows the delay of a speculative execution. Without one, the argument holds |
+| Two late attempts reach one node with one timestamp | A Python request visits each host once, unless an answer asks for a retry | Holds, but Python needs a generator that repeats a timestamp |
+
+The fix for a busy range has a cost. After a session has set a timestamp up to 2 s ahead of its own clock, its writes within that time after a truncation get a challenge.
+
+## The 23 wrong answers of 0.3.0
+
+They are in the order of that release's README. An open one keeps a test that is expected to fail.
+
+| # | Wrong answer | Outcome | Test |
+| --- | --- | --- | --- |
+| 1, 4 | Shared cells; a pipelined condition | Open: argument, and a failed refusal. An ordered session ends them | `OvertakenWriteTest` |
+| 2 | Java's retry | Open: argument, and a failed `WriteTimeout`. The client jar ends it | `RetriedWriteOrderTest` |
+| 3 | A drifted leader | Fixed | `RowDependenceTest.futureTimestampOfARestoredRowIsRemembered`, `writesToRowsOfAnEarlierReleaseDependOnThemUntilAScan` |
+| 5 | Batches beside 4,096 rows | Fixed | `TransactionOrderTest.partitionsAgreeAfterThousandsOfRowsOfOtherUnfinishedBatches` |
+| 6 | A batch after a condition | Open: argument. An ordered session ends it | `TransactionOrderTest.batchIsRefusedAfterItsClientsLaterConditionHasFailedWithoutIt` |
+| 7 | Appends | Fixed | `OvertakenWriteTest.pipelinedAppendsKeepTheirOrder` |
+| 8 | A list index | Fixed | `OvertakenWriteTest.indexWriteBetweenReorderedAppendsIsAppliedOrRefused` |
+| 9 | A list assignment | Fixed | `OvertakenWriteTest.repeatedAssignmentKeepsTheListEditOfAnotherWriter` |
+| 10, 11 | Late attempts | Fixed, but for the two argued cases above | `ChallengedWriteTest`, `RequestTrackerTest` |
+| 12 | Python's resend | Fixed with timestamps. Without: two failed attempts | `ChallengedWriteTest.forgottenAttemptIsChallengedAlthoughItIsTheFirstRequestOfItsConnection`, `ResentWriteTest` |
+| 13 | Three batches | Fixed | `TransactionOrderTest.batchThatAnotherPartitionRaisesAboveItsClientsLaterOneStaysBeforeIt` |
+| 14 | An added field | Fixed for stored fields and Node's statements. Otherwise: argument, and failed attempts | `AlteredMarkerTypeTest` |
+| 15 | A paused node | Fixed, but for a lagging client: argument | `RevocationTest.nodeWhoseClocksStoppedDuringAPauseDoesNotHonourADroppedRole`, `PauseGuardTest` |
+| 16 | `now()` | Fixed | `PauseGuardTest.writeThatEvaluatesTheTimeConfirmsItIfItsTimestampLeads` |
+| 17, 18 | A slow or fast clock | Fixed, but for a TTL that starts meanwhile: argument | `FastClockTest` |
+| 19 | Dropped roles | Open: argument, and two failed lease rules | `RevocationTest` |
+| 20 | An old snapshot | Open: argument | `SoleVoterSnapshotTest` |
+| 21 | A row with only a key | Open: argument | `TransferTimesIT` |
+| 22 | A long list | Fixed | `importInsertsAListThatExceedsTheRequestSizeAfterItsStoredPredecessor` |
+| 23 | CSV titles | Fixed | `rejectsAValidRowAboveTheHeaderAndReadsTheRest` |

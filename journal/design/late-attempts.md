@@ -92,6 +92,34 @@ The generator's id is the writer, because two processes can be given one `CLIENT
 - Two late attempts of a text statement with one timestamp look like a challenge and its answer, if the second reaches the node after the first was answered.
 - The conditions among evicted writes are known only for the whole range. So a declared retry that meets its client's later value after 2,048 other rows is `Invalid` if any of those had a condition.
 
+## The time windows that remain
+
+Each was set to zero or made endless, and the unit tests were run. None could be deleted: a challenge needs a reason to ask, stock drivers declare no delay, and entries of format 4 keep their outcomes.
+No test noticed the change of the four marked *, so those tests are new or stricter.
+
+| Window | Purpose | Change | A test that then fails |
+| --- | --- | --- | --- |
+| `AttemptMarks`, 2 s | A slow clock writes after a truncation | Zero | `writesAfterATruncationAndDeliberateTimestampsAreNotChallenged` |
+| `AttemptMarks`, 1 day | Deliberate timestamps | Endless | The same |
+| `AttemptCheck`, 2 s | Attempts in flight during a truncation | Zero | `attemptWithAGeneratedKeyIsChallengedIfItWasSentJustBeforeATruncation` |
+| `AttemptCheck`, 1 minute | The marks take over from evicted writes | Endless | `conditionalWriteIsChallengedIfItsConnectionShowsADelayOfMinutes` |
+| `OvertakeCheck`, 50 ms | Java's speculative executions | Endless | `speculativeExecutionWithANewTimestampDoesNotUndoAnotherWriter` |
+| `EvictedHashes`, 2 minutes | Python's resends | Zero | `recognizesAResendFromAnotherAddress` |
+| `EvictedWrites`, 2 minutes | A corrected clock writes again | Endless | `futureTimestampInAnIdleRangeStopsRefusingTheCorrectedClock` |
+| `EvictedWrites`, 100 ms | Tells a corrected clock from a fast one | Either | `delayedWriteOfAFastClockDoesNotUndoAnotherWriterAfterTheEviction` |
+| `ClientClock`, 100 ms | A delay or a step of the clock | Endless | `assumesNoLongDelayForAClientThatWaitsForEachAnswer` |
+| `ClientClock`, 2 s and 64 ms | The same for pipelined writes | Zero | `assumesADelayUpToTheToleranceForAClientThatPipelines` |
+| `ClientClock`, 1 minute | An unknown delay | Either | `reportsADelayOfMinutesButNotACorrectionOfTheClock` |
+| `ClientClock`, 10 s and 10 ms | Sampling the clock's offset | Endless | `forgetsTheOffsetFromBeforeAStep` |
+| `RequestTracker`, 200 ms* | A preempted thread | Zero | `longerFallIsADelayOnlyIfTheNextRequestIsTimely` |
+| `SettledSchema`, 3 s* | Checks several partitions first | Zero | `changeSettlesOnlyAfterTheTimestampsBeforeItHaveBecomeOld` |
+| `StatementHistory`, 100 ms | Repeated schema statements | Zero | `refusesAnAttemptThatArrivesAfterItsQuickRepetition` |
+| `ListEditLog`, 30 s | Bounds a list's history | Endless | `historyOfManyWritersIsBoundedAndStillRefuses` |
+| `WriteOrder`, 1 day* | A stamp's time wraps around | Endless | `copyLosesToARecentWriteButNotToAnOldOneWithTheSameOrigin` |
+| `RecentWrites`, 30 s | Eviction, which stored outcomes depend on | Either | `RecordedLogTest` |
+| `ReplacedTableCheck`, 2 minutes | Only format 4 | Zero | `firstAttemptTimesOutAfterItsRetryWasTruncated` |
+| `EvictedListEdits`, 30 s* | Only format 4 | Endless | `evictedRemovalRefusesAnyOvertakenAppendAfter30SecondsInFormat4` |
+
 ## Cost
 
 `LateRequestDetector` and `IssueSchema` are deleted, with the stall and silence tracking of `ClientClock`. The rules of format 4 stay for its stored entries.

@@ -187,11 +187,13 @@ final class RequestTrackerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void longerFallIsADelayOnlyIfTheNextRequestIsTimely(boolean hasClockStepped) {
+        channel.freezeTime();
         tracker.startWrite(createRequest("unanswered", nowMicros), CLIENT, _ -> {});
         exchange(createRequest("later", nowMicros));
         long fallenMicros = nowMicros - SECOND / 2;
         startedClients.clear();
         tracker.startWrite(createRequest("earlier", fallenMicros), CLIENT, startedClients::add);
+        channel.runScheduledPendingTasks();
         assertThat(startedClients).isEmpty();
 
         tracker.startRead(createRequest("next", hasClockStepped ? fallenMicros + 1 : nowMicros), CLIENT);

@@ -436,6 +436,18 @@ class OvertakenWriteTest {
         assertThat(write(createPipelined(4), parseListEdit("ADD d"))).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"29,", "31, INVALID"})
+    void evictedRemovalRefusesAnyOvertakenAppendAfter30SecondsInFormat4(int ageSeconds, Kind expectedFailure) {
+        format = EntryFormat.FORMAT_4;
+        write(createPipelined(2), parseListEdit("REMOVE a"));
+        range.advanceTime(Duration.ofSeconds(ageSeconds));
+        write(createOfOtherWriter(), deleteRow(-1));
+        evictWrites();
+
+        assertThat(write(createPipelined(1), parseListEdit("ADD d"))).isEqualTo(expectedFailure);
+    }
+
     @Test
     void listAssignmentIsRefusedAfterTheRemovalOfOneOfItsElementsInFormat4() {
         format = EntryFormat.FORMAT_4;
