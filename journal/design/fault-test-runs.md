@@ -273,6 +273,14 @@ Of 135 model-written scripts that are not in the repository, 127 passed on bec05
 One gave no verdict twice: its last read of a value that only a fast clock had expired was answered after the TTL, probably because such reads are [refused](uncertain-time.md).
 In the last, a starved node that refuses a burst of requests had the banner "Outage: 1 node down" for one refresh. That happened in three of four runs, and in one of two on 0.3.0. It passed on a quiet machine.
 
+On 406f219d, with release 0.1.0 at hand, 133 passed. The other two are no regressions.
+
+| Script | This release | 0.3.0 |
+| --- | --- | --- |
+| Java's retry while a node is cut off: reversed pairs of about 400 | 80 and 72, all retried | 44, all retried |
+| A clock that is 8% fast beside a dead node, and a TTL of 120 s | Reads are [refused](uncertain-time.md#cost) from 111 s to 121 s, so the script has no verdict. No answer is wrong | All reads are answered |
+| Java's retry during restarts, which depends on a race and passed here | 0 of 97,900 and of 92,439 | 7 of 61,687 |
+
 ### A bug in the history checker
 
 On saturated cores, it twice reported `bank_final_transfer_partial`, once on 410a3f93. Those histories were not kept. Each named one account while the sum was right, which no partial transfer explains. Three more overloaded runs gave
@@ -286,6 +294,7 @@ It now counts scans too. It is also stricter: it had never required a scan or a 
 | --- | --- | --- |
 | 410a3f93, 1 to 3 | Six cold nodes on three cores, 15 s without a fault | Failed: 69% to 92% of the view reads were refused, and no transfer was applied |
 | 4fce9a46, 4803 | Four nodes on three cores, five faults | No loss or wrong answer in 14,692 acknowledged writes. Failed: 139 of 206 view reads were refused in the first 15 s, and 1,109 of 5,405 writes failed during a resize |
+| 7b7d29bd before its rebase, 4401 | Four nodes on four cores, seven faults, no category excused | No loss in 32,044 acknowledged writes. Failed: 171 rows moved between the view partitions of a read, and 131 pipelines of the stock Java driver were reversed, all while a node was cut off. The checker also reported the exit of a node that it had removed |
 
 ## 4,000 seeds on release 0.4.0
 

@@ -22,6 +22,7 @@ final class WrappedOriginTest {
         long origin = StampOrigin.createOrigin(7, logMicros - PERIOD_MICROS);
 
         assertThat(copy.overrides(new Stamp(readMicros - 1, origin, 0, false))).isFalse();
-        assertThat(copy.overrides(new Stamp(logMicros - PERIOD_MICROS, origin, 0, false))).isTrue();
+        assertThat(copy.overrides(new Stamp(logMicros - PERIOD_MICROS, origin, 0, false)))
+                .isTrue();
     }
 }
