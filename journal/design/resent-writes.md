@@ -44,6 +44,12 @@ test, no write was repeated or misreported, and 42 of 18,000 timed out.
 - A coordinator that refuses a resend as `Overloaded` cannot know that it is one. Answering `WriteTimeout` to every refused
   Python write would stop the driver from trying the next node, so that stays the driver's limit.
 
+## First attempts behind evicted hashes
+
+On a busy machine, one coordinator of a bulk load fell over 2,048 writes behind the others in a range, and its first attempts timed out (`BulkClientIT`). A challenge does not help a batch that is applied in part, or a client that never retries.
+A partition without any record shows that no attempt was applied, so such a write now passes. A truncation or a recent claim leaves no record either, so each disables the rule.
+Writes to stored partitions can still time out. Ending that needs the hashes on disk, which is not built.
+
 ## Without driver timestamps: a failed attempt
 
 With `use_client_timestamp = False`, a resend equals a repeated statement. A prototype hashed such writes without a time, and

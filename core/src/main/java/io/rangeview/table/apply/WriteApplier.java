@@ -75,6 +75,9 @@ final class WriteApplier {
     WriteOutcome finishWrite(Command.Write command, WriteResult result) {
         WriteOutcome outcome = storeResult(command, result);
         blocksResends = outcome != null && resends.blocksResends(command, outcome);
+        AttemptMark claimMark = outcome == null ? null : resends.findClaimMark(command, outcome);
+        // The claim of a generated key keeps its writer's mark, because it stops only another claim.
+        attemptMark = attemptMark == null ? claimMark : attemptMark;
         return outcome;
     }
 

@@ -5,6 +5,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.RecentWrite;
@@ -70,13 +71,13 @@ final class WriteStages {
         this.state = context.state();
         this.command = command;
         this.write = command.write();
-        this.isPossibleResend = isPossibleResend;
         this.table = getPlannedTable(state, command);
         this.partitionPrefix = RowKeys.encodePartitionPrefix(table.getTable(), write.partitionKey());
         context.buffer().getBudget().limitWrite(table, write, command.kind());
         this.overtakes = new OvertakeCheck(state, table, partitionPrefix, command);
         this.deleteMask =
                 PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), context.buffer(), table);
+        this.isPossibleResend = isPossibleResend && !isFirstWriteToPartition();
     }
 
     static WriteResult decideWrite(Context context, Command.Write command) {
@@ -91,6 +92,17 @@ final class WriteStages {
                     ? new WriteResult.Resent(resends.createOutcome(command.id(), timestamp))
                     : new WriteResult.Refused(refusal);
         }
+    }
+
+    private boolean isFirstWriteToPartition() {
+        boolean isFirstWrite = context.resends().isNewInEmptyPartition(command, table.getTable())
+                && context.buffer()
+                        .listKeys(KeyRange.ofPrefix(partitionPrefix), 1)
+                        .isEmpty();
+        if (isFirstWrite) {
+            context.rowDependentIds().add(command.id());
+        }
+        return isFirstWrite;
     }
 
     /** Returns null if only the later stages can show that a possible resend changes no value. */

@@ -4,12 +4,16 @@ import io.rangeview.request.Attempt;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Table;
+import io.rangeview.table.changelog.AttemptMark;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.entry.EntryFormat;
+import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.EvictedHashes;
 import io.rangeview.table.recent.RecentHashes;
 import io.rangeview.table.row.BaseRow;
@@ -58,6 +62,32 @@ public record ResendCheck(RangeState state) {
                 : failure.getKind() == RequestException.Kind.INVALID
                         && command.write().isRefusable();
         return isFinal && command.id().resendHash() != 0 && isFormat4();
+    }
+
+    /** Returns a mark if the entry may store a resend hash without editing a row, otherwise null. */
+    public @Nullable AttemptMark findClaimMark(Command.Write command, WriteOutcome outcome) {
+        boolean isClaim = command.id().resendHash() != 0
+                && command.write().conditions() == null
+                && (command.write().operations().isEmpty() || blocksResends(command, outcome));
+        return isClaim && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_5)
+                ? new AttemptMark(AttemptMarks.CLAIM_KEY, state.getLeaderTimeMicros())
+                : null;
+    }
+
+    /** Returns whether a possible resend is a first attempt if its partition has no record, since an earlier one would have left a row or tombstone. */
+    public boolean isNewInEmptyPartition(Command.Write command, Table table) {
+        PartitionWrite write = command.write();
+        AttemptMark mark = AttemptCheck.findMark(state, write.timestamp());
+        if (mark == null || command.kind() != WriteKind.PLAIN || !needsEvaluation(command.id(), write)) {
+            return false;
+        }
+        AttemptMarks marks = state.getAttemptMarks();
+        long oldestMicros = Math.min(mark.sendMicros(), state.getLeaderTimeMicros())
+                - TimeUnit.MILLISECONDS.toMicros(2 * EvictedHashes.GENERATION_MILLIS);
+        return !state.getSessions().getAppliedHashes().containsHash(command.id().resendHash())
+                && !mayBeForgotten(write.timestamp())
+                && !marks.mayPrecedeRemoval(mark, mark.sendMicros(), table)
+                && !marks.mayHaveAttemptSince(new AttemptMark(AttemptMarks.CLAIM_KEY, oldestMicros));
     }
 
     /** Returns the outcome of a possible resend that is not applied. Release 0.1.0 acknowledged a finished one. */

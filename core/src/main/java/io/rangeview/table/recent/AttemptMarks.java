@@ -33,6 +33,9 @@ public final class AttemptMarks implements Encodable {
     /** The key of the bound for all evicted writers. No writer has these bits. */
     private static final long SHARED_KEY = 0;
 
+    /** The key under which marks hold the log time of the last resend hash that left no row. No writer has these bits. */
+    public static final long CLAIM_KEY = 1L << Integer.SIZE;
+
     private static final long ABSENT = Long.MIN_VALUE;
 
     private final Long2LongHashMap sendMicrosByWriter = new Long2LongHashMap(ABSENT);

@@ -62,6 +62,7 @@ final class ChallengedWriteTest {
     private Table table = TestRange.TABLE;
     private WriteKind kind = WriteKind.PLAIN;
     private boolean isSinglePartition = true;
+    private List<byte[]> partitionKey = TestRange.ROUTE;
     private long resendHash;
 
     @ParameterizedTest
@@ -433,6 +434,34 @@ final class ChallengedWriteTest {
                 .isEqualTo(Answer.TIMEOUT);
     }
 
+    /** In a bulk load, one coordinator can fall behind the others by more writes than a range has hashes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeBelowEvictedHashesIsAppliedToAnEmptyPartitionUnlessItMayBeClaimed(boolean isClaimed) {
+        long firstHash = ResendHash.createHash(WRITER, NOW_MICROS, -1);
+        if (isClaimed) {
+            resendHash = firstHash;
+            write(WriteTimestamp.NONE);
+        }
+        fillHashes(WRITER, NOW_MICROS);
+        partitionKey = List.of(Values.encodeInt(77));
+        resendHash = firstHash;
+
+        assertThat(write(createArrival(WRITER, NOW_MICROS), NORTH))
+                .isEqualTo(isClaimed ? Answer.CHALLENGED : Answer.APPLIED);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the first attempt]")
+    void firstAttemptBelowEvictedHashesIsAppliedToAStoredPartition() {
+        fillHashes(WRITER, NOW_MICROS);
+        resendHash = ResendHash.createHash(WRITER, NOW_MICROS, -1);
+
+        assertThat(write(createArrival(WRITER, NOW_MICROS), NORTH))
+                .as("answer to the first attempt")
+                .isEqualTo(Answer.APPLIED);
+    }
+
     @Test
     void equalWriteOfAnotherHostWithTheSameTimestampIsChallengedAndThenApplied() {
         resendHash = ResendHash.createHash(OTHER_WRITER, NOW_MICROS, -1);
@@ -536,7 +565,7 @@ final class ChallengedWriteTest {
     private WriteOutcome applyWrite(WriteTimestamp timestamp, RowOperation... operations) {
         long schemaVersion = range.range.state.getSchema().getSchema().version();
         PartitionWrite write = new PartitionWrite(
-                table.id(), schemaVersion, TestRange.ROUTE, List.of(operations), timestamp, isSinglePartition);
+                table.id(), schemaVersion, partitionKey, List.of(operations), timestamp, isSinglePartition);
         if (kind == WriteKind.CONDITIONAL) {
             Condition exists = new Condition.RowExists(List.of(Values.encodeInt(1)), true);
             write = write.withConditions(new Conditions(List.of(exists), List.of()));
