@@ -104,10 +104,11 @@ record UniformWorkload(CqlSession session, int rowCount) {
         String keyNames = joinKeyColumns("%s", ", ");
         session.execute("CREATE TABLE uniform.rows (%s, driver int, depot int, status int, payload blob, PRIMARY KEY (%s))"
                 .formatted(joinKeyColumns("%s int", ", "), keyNames));
+        String payloadColumn = Boolean.getBoolean("full.views") ? ", payload" : "";
         for (String column : VIEW_COLUMNS.subList(0, viewCount)) {
-            session.execute(("CREATE MATERIALIZED VIEW uniform.by_%1$s AS SELECT %2$s, driver, depot, status FROM uniform.rows"
+            session.execute(("CREATE MATERIALIZED VIEW uniform.by_%1$s AS SELECT %2$s, driver, depot, status%4$s FROM uniform.rows"
                             + " WHERE %1$s IS NOT NULL AND %3$s PRIMARY KEY (%1$s, %2$s)")
-                    .formatted(column, keyNames, joinKeyColumns("%s IS NOT NULL", " AND ")));
+                    .formatted(column, keyNames, joinKeyColumns("%s IS NOT NULL", " AND "), payloadColumn));
         }
     }
 

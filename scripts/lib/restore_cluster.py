@@ -31,7 +31,8 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--rows", type=int, default=1_000_000, help="rows of the base table")
     parser.add_argument("--partition-rows", type=int, default=1, help="rows of each base partition")
     parser.add_argument("--payload-bytes", type=int, default=6400, help="size of the blob in each row")
-    parser.add_argument("--views", type=int, choices=range(3), default=0, help="views without the blob")
+    parser.add_argument("--views", type=int, choices=range(3), default=0, help="views of that table")
+    parser.add_argument("--full-views", action="store_true", help="the views have the blob too")
     parser.add_argument(
         "--hot-percent", type=int, default=0, help="share of the loaded rows in one partition of each view"
     )
@@ -103,7 +104,7 @@ class Cluster:
         distribution = os.environ.get("RANGEVIEW_DISTRIBUTION", PROJECT_DIRECTORY / "cli/target/builds/current")
         java = [f"{os.environ['JAVA_HOME']}/bin/java", "-XX:+UseZGC", "-Xmx2g", "-cp", f"{distribution}/rangeview.jar"]
         java += ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
-        java += [f"-Dpartition.rows={self.arguments.partition_rows}"]
+        java += [f"-Dpartition.rows={self.arguments.partition_rows}", f"-Dfull.views={self.arguments.full_views}"]
         java += [f"-Dcluster.directory={self.directory}/cluster"] if self.tls_context else []
         source = str(PROJECT_DIRECTORY / "scripts/lib/UniformWorkload.java")
         return [*java, source, f"{self.arguments.address_prefix}.1", mode, *map(str, (self.arguments.rows, *numbers))]
@@ -169,20 +170,29 @@ class Cluster:
             self.tls_context = ssl.create_default_context(cafile=self.directory / "cluster/ca.crt")
 
     def call_api(self, node_number: int, path: str, body: bytes | None = None) -> Any:
+        return json.loads(self.send_request(node_number, f"/v1/{path}", body) or "null")
+
+    def sum_metric(self, name: str) -> float:
+        lines = [
+            line for number in self.node_numbers for line in self.send_request(number, "/metrics").decode().splitlines()
+        ]
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+
+    def send_request(self, node_number: int, path: str, body: bytes | None = None) -> bytes:
         headers = {"Content-Type": "application/json"}
         if self.tls_context:
             password = (self.directory / "cluster/admin-password").read_bytes().strip()
             headers["Authorization"] = "Basic " + base64.b64encode(b"admin:" + password).decode()
         # A TLS handshake for each poll would add to the measured CPU time.
         connection = self.connections.pop(node_number, None) or self.create_connection(node_number)
-        connection.request("POST" if body else "GET", f"/v1/{path}", body, headers)
+        connection.request("POST" if body else "GET", path, body, headers)
         response = connection.getresponse()
         content = response.read()
         if response.status >= 300:
             raise OSError(f"{path} has status {response.status}: {content!r}")
-        if path == "node/status":
+        if path == "/v1/node/status":
             self.connections[node_number] = connection
-        return json.loads(content or "null")
+        return content
 
     def create_connection(self, node_number: int) -> HTTPConnection:
         address = f"{self.arguments.address_prefix}.{node_number}:7180"
