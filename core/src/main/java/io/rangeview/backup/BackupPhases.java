@@ -60,6 +60,7 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
                         driver::listReachableReplicas,
                         range -> new Task.CopyRange(getLocation(), range, 0),
                         true)
+                .scaleWithShards(driver.getMetadata().identity().shardCount())
                 .runTasks();
     }
 

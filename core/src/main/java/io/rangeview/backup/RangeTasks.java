@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one task for each unfinished range of a phase, a few at a time on each node. */
 final class RangeTasks {
-    private static final int MAX_TASKS_PER_NODE = 4;
+    private static final int DEFAULT_MAX_TASKS_PER_NODE = 4;
+    private static final int MAX_SCANS_PER_SHARD = 2;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Driver driver;
@@ -34,6 +35,7 @@ final class RangeTasks {
     private final Map<Integer, Set<Long>> gapNodeIdsByRange = new HashMap<>();
     private final Map<Integer, TaskResult> resultsByRange = new TreeMap<>();
     private final CompletableFuture<Map<Integer, TaskResult>> future = new CompletableFuture<>();
+    private int maxTasksPerNode = DEFAULT_MAX_TASKS_PER_NODE;
 
     /**
      * @param candidateFinder returns the nodes that can run the task of a range
@@ -51,6 +53,12 @@ final class RangeTasks {
         this.isRepeatable = isRepeatable;
         this.waitingRanges = driver.progress().findUnfinishedRanges(rangeCount);
         this.taskCount = waitingRanges.cardinality();
+    }
+
+    /** Lets a large node run more tasks, and returns this. A scan of small rows is limited by its one thread, and needs little memory. */
+    RangeTasks scaleWithShards(int shardCount) {
+        maxTasksPerNode = Math.max(DEFAULT_MAX_TASKS_PER_NODE, MAX_SCANS_PER_SHARD * shardCount);
+        return this;
     }
 
     /** Returns the results by range. */
@@ -82,7 +90,7 @@ final class RangeTasks {
             future.complete(resultsByRange);
         }
         long capacity =
-                (long) MAX_TASKS_PER_NODE * driver.listReachableMembers().size();
+                (long) maxTasksPerNode * driver.listReachableMembers().size();
         for (int range = waitingRanges.nextSetBit(0);
                 range >= 0 && !future.isDone() && countStartedTasks() < capacity;
                 range = waitingRanges.nextSetBit(range + 1)) {
@@ -106,7 +114,7 @@ final class RangeTasks {
         }
         return candidates.stream()
                 .filter(nodeId -> !failedNodeIds.contains(nodeId))
-                .filter(nodeId -> countTasks(nodeId) < MAX_TASKS_PER_NODE)
+                .filter(nodeId -> countTasks(nodeId) < maxTasksPerNode)
                 .min(Comparator.comparingInt(this::countTasks))
                 .orElse(null);
     }

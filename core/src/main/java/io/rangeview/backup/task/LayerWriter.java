@@ -88,20 +88,21 @@ final class LayerWriter {
         String name = layer.getFileName(layer.fileCount());
         byte[] file = Layer.encodeFile(name, rows);
         Map<String, byte[]> filesByName = new TreeMap<>(Map.of(name, file));
-        List<RowMutation> records = rows.stream()
-                .map(row -> new RowMutation(row.key(), row.record(), List.of(), List.of()))
-                .toList();
-        if (!isScratch
-                && MIN_RECORD_FILE_RATIO
-                                * records.stream()
-                                        .mapToLong(RowMutation::getByteCount)
-                                        .sum()
-                        <= file.length) {
-            String recordFileName = layer.getRecordFileName(layer.fileCount());
-            filesByName.put(recordFileName, Layer.encodeFile(recordFileName, records));
+        if (!isScratch && rows.stream().anyMatch(RowMutation::changesLargeCells)) {
+            addRecordFile(rows, file.length, filesByName);
         }
         int lastTableId = RowKeys.getTableId(rows.getLast().key());
         return new Chunk(filesByName, layer.withNextFile(file.length, rows.size(), lastTableId), hasMoreRows);
+    }
+
+    private void addRecordFile(List<RowMutation> rows, int rowFileBytes, Map<String, byte[]> filesByName) {
+        List<RowMutation> records = rows.stream()
+                .map(row -> new RowMutation(row.key(), row.record(), List.of(), List.of()))
+                .toList();
+        if (MIN_RECORD_FILE_RATIO * records.stream().mapToLong(RowMutation::getByteCount).sum() <= rowFileBytes) {
+            String name = layer.getRecordFileName(layer.fileCount());
+            filesByName.put(name, Layer.encodeFile(name, records));
+        }
     }
 
     private void startWrite(Chunk chunk) {
