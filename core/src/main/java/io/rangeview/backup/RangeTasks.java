@@ -89,8 +89,7 @@ final class RangeTasks {
         if (resultsByRange.size() == taskCount) {
             future.complete(resultsByRange);
         }
-        long capacity =
-                (long) maxTasksPerNode * driver.listReachableMembers().size();
+        long capacity = (long) maxTasksPerNode * driver.listReachableMembers().size();
         for (int range = waitingRanges.nextSetBit(0);
                 range >= 0 && !future.isDone() && countStartedTasks() < capacity;
                 range = waitingRanges.nextSetBit(range + 1)) {

@@ -21,8 +21,8 @@ public record MinimumRates(double restoreRate, double scanRate) {
     /** A {@link MaintenancePause} can take half of the time. */
     private static final double PAUSE_FACTOR = 2;
 
-    /** Covers the cost of a row beyond its bytes, and the receivers that get one range more than the mean. */
-    private static final double RESTORE_COST_PER_BYTE = 1.3;
+    /** Covers the check of copied files (25%), the cost of small view rows (30%), and receivers with one range more than the mean (12%). */
+    private static final double RESTORE_COST_PER_BYTE = 1.7;
 
     /**
      * Returns the rates of a node whose stores have {@code nodeBytes}. None exceeds the rate at which maintenance starts, because clients

@@ -63,8 +63,12 @@ final class MaintenanceBudgetTest {
         assertThat(measureBytesPerSecond(RESTORE)).isGreaterThan(1000 * MIB);
     }
 
+    /**
+     * A neighbour restores three ranges, or 116 GB. They cost 138 GB with {@code full} views, and 177 GB with {@code projected} ones, for which the
+     * node has 110 GB of base files to check and 33 million view rows.
+     */
     @ParameterizedTest
-    @CsvSource({"RESTORE, 133, 55", "SCRUB, 1970, 1440"})
+    @CsvSource({"RESTORE, 138, 55", "RESTORE, 177, 55", "SCRUB, 1970, 1440"})
     void meetsTheDeadlinesOfATwoTerabyteNodeThatAlwaysLags(
             MaintenancePriority priority, long costGigabytes, long deadlineMinutes) {
         bucket.setMinimumRateSupplier(() -> MinimumRates.computeRates(1_970_000_000_000L, 20));

@@ -99,7 +99,9 @@ final class LayerWriter {
         List<RowMutation> records = rows.stream()
                 .map(row -> new RowMutation(row.key(), row.record(), List.of(), List.of()))
                 .toList();
-        if (MIN_RECORD_FILE_RATIO * records.stream().mapToLong(RowMutation::getByteCount).sum() <= rowFileBytes) {
+        if (MIN_RECORD_FILE_RATIO
+                        * records.stream().mapToLong(RowMutation::getByteCount).sum()
+                <= rowFileBytes) {
             String name = layer.getRecordFileName(layer.fileCount());
             filesByName.put(name, Layer.encodeFile(name, records));
         }
