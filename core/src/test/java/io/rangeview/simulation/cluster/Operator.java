@@ -1,5 +1,7 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
@@ -96,8 +98,25 @@ final class Operator {
         submit(new MetadataCommand.StartJob(new JobSpecification(kind, viewId, firstRange, rangeCount - 1, false)));
     }
 
+    /** Repeats a lost request only for the last node of a site. The cluster must replace any other by itself, but never a whole site. */
     void removeNode(long nodeId) {
         submit(new MetadataCommand.RemoveNode(nodeId));
+        simulator.schedule(10 * RETRY_INTERVAL_NANOS, () -> {
+            if (isLastActiveNodeOfSite(nodeId)) {
+                removeNode(nodeId);
+            }
+        });
+    }
+
+    private boolean isLastActiveNodeOfSite(long nodeId) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        Member member = metadata.findMember(nodeId);
+        return member != null
+                && metadata.members().stream()
+                        .filter(other -> other.isActive()
+                                && other.info().site().equals(member.info().site()))
+                        .toList()
+                        .equals(List.of(member));
     }
 
     /** Returns the statuses that the status command merges: those of the nodes that answer. */
