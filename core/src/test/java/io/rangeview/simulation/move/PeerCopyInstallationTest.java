@@ -1,5 +1,11 @@
 package io.rangeview.simulation.move;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.BitSet;
+import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.SegmentState;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.view.subscriber.IncomingFeed;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,11 +31,11 @@ final class PeerCopyInstallationTest {
     void emptyTargetDisk() {
         cluster.createView(DRIVER_VIEW);
         for (int id = 0; id < ROW_COUNT; id++) {
-            moveRow(id);
+            cluster.waitFor(startRowMove(id));
         }
         target.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
         target.start();
-        cluster.runFor(Duration.ofSeconds(1));
+        cluster.waitUntil("the target has started", target::isRunning);
     }
 
     @Test
@@ -42,8 +48,7 @@ final class PeerCopyInstallationTest {
 
     @Test
     void rebuildsTheRemainingSegmentsAfterAPowerLossBetweenSteps() {
-        moveRowsUntilCopyCount(RANGE_COUNT / 2);
-        cluster.runFor(Duration.ofMillis(7));
+        moveRowsUntilPartialInstallation();
         target.getDisk().getViewStore().flush();
         target.getProcess().cutPower();
         target.start();
@@ -55,12 +60,39 @@ final class PeerCopyInstallationTest {
     private void moveRowsUntilCopyCount(int copyCount) {
         for (int count = 0; cluster.getCounter(target, Counter.PEER_COPIES) < copyCount; count++) {
             assertThat(count).as("writes before copy %d", copyCount).isLessThan(200 * ROW_COUNT);
-            moveRow(count % ROW_COUNT);
+            cluster.waitFor(startRowMove(count % ROW_COUNT));
         }
     }
 
-    private void moveRow(int id) {
-        int driver = cluster.getSimulator().getRandom().nextInt();
-        cluster.waitFor(cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, driver, 10))));
-    }
+    /** Checks the store after each event, because one write can outlast a whole installation. */
+private void moveRowsUntilPartialInstallation() {
+for (int count = 0; !storesPartialInstallation(); count++) {
+assertThat(count).as("writes before a partial installation").isLessThan(10 * ROW_COUNT);
+CompletableFuture<?> write = startRowMove(count % ROW_COUNT);
+cluster.getSimulator().waitUntil("the write ends", Duration.ofSeconds(30), () -> write.isDone() || storesPartialInstallation());
+assertThat(write).isNotCompletedExceptionally();
+}
+}
+
+/** Returns whether half of the target's view ranges have complete segments, and one of them also has awaiting ones. */
+private boolean storesPartialInstallation() {
+BitSet completeRanges = new BitSet();
+BitSet awaitingRanges = new BitSet();
+for (IncomingFeed feed : IncomingFeed.loadFeeds(target.getDisk().getViewStore(), new RangeLayout(RANGE_COUNT), DRIVER_VIEW.id(), DRIVER_VIEW.id())) {
+for (int range = 0; range < RANGE_COUNT; range++) {
+FeedPosition position = feed.findPosition(range);
+if (position != null && position.state() == SegmentState.COMPLETE) {
+completeRanges.set(range);
+} else if (position != null && position.state() == SegmentState.AWAITING_PEER) {
+awaitingRanges.set(range);
+}
+}
+}
+return completeRanges.cardinality() >= RANGE_COUNT / 2 && completeRanges.intersects(awaitingRanges);
+}
+
+private CompletableFuture<?> startRowMove(int id) {
+int driver = cluster.getSimulator().getRandom().nextInt();
+return cluster.startWrite(cluster.getMachine(0), id, List.of(createUpsert(0, driver, 10)));
+}
 }
