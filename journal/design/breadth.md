@@ -108,7 +108,7 @@ stored cell, and all its stamps are decoded and encoded. Only a format with seve
 ## Each feature at two sizes
 
 45 kinds of statement ran through the Python driver at two sizes, a factor of 8 apart, on one node that shared two CPUs with the client. The commands
-ran on six [files](../../docs/import-export.md#speed). Ranges are of three alternating runs.
+ran on six [files](import-export.md#speed-of-release-020). Ranges are of three alternating runs.
 
 | Case | Cause | Before | After |
 | --- | --- | --- | --- |

@@ -83,3 +83,19 @@ but was not kept, because large files need C2.
 | One expiry for each row | Rejected: a static value or a later `UPDATE` has another TTL than its row |
 | One expiry for each column, and one `INSERT` for each TTL | Kept, as `--keep-ttl`. Checked from Cassandra 5.0.9 with scalar, static and collection columns |
 | Reading the backslash escapes of cqlsh's `COPY TO` | Not built, because no cqlsh was available to check it against. The reason to use `COPY TO` was that `export` could not log in without TLS, and `--no-tls` removes it |
+
+## Speed of release 0.2.0
+
+A new cluster (`cluster start --nodes 3 --memory 4g`) and the command share one virtual machine with 8 AMD EPYC cores and one disk.
+Each figure is the range of three whole commands, start-up included, after [`archive-classes`](../../docs/cli.md#the-launcher).
+
+| File | Import, s | Its own CPU time | Export, s | Its own CPU time |
+| --- | --- | --- | --- | --- |
+| 4 rows | 1.2 to 1.5 | 2.7 to 3.1 | | |
+| 1,000,000 rows, 188 MB, two views | 32 to 35 | 26 to 29 | 3.5 to 4.0 | 12 to 15 |
+| 1,000,000 rows, 53 MB, sorted into 200 partitions | 13 to 14 | 25 to 27 | | |
+| 60,000 rows with a 6.4 KB blob, 770 MB | 6.8 to 8.2 | 15 to 19 | 3.4 to 4.0 | 8 to 10 |
+| 100,000 rows of 100 columns, 73 MB | 5.1 to 5.6 | 11 to 14 | | |
+| The same in JSON Lines with `--keep-writetime`, 670 MB | 12 to 13 | 31 to 33 | 4.3 to 4.6 | 13 to 14 |
+
+The nodes set the pace of most imports: the second file takes 190 s of their CPU time.
