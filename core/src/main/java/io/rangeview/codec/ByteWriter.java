@@ -117,6 +117,15 @@ public final class ByteWriter {
         return bytes == null ? writeVarLong(0) : writeVarLong(bytes.length + 1L).writeRaw(bytes);
     }
 
+    /** Writes {@code text}, which must be ASCII, without a length. */
+    @SuppressWarnings("deprecation") // This getBytes is exact for ASCII, and needs no temporary array.
+    public ByteWriter writeAscii(String text) {
+        ensureCapacity(text.length());
+        text.getBytes(0, text.length(), getArray(), length);
+        length += text.length();
+        return this;
+    }
+
     public ByteWriter writeString(String text) {
         return writeBytes(text.getBytes(StandardCharsets.UTF_8));
     }

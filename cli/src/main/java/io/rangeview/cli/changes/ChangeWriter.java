@@ -7,14 +7,13 @@ import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeColumn;
+import io.rangeview.client.stream.ChangeLayout;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,10 @@ final class ChangeWriter {
 
     private final OutputStream output;
     private final JsonBuffer buffer = new JsonBuffer();
-    private final Map<String, byte[]> fieldPrefixesByName = new HashMap<>();
+    private @Nullable ChangeLayout layout;
+
+    /** The quoted name and colon of each column of {@link #layout}, by the index of its old value. */
+    private byte[][] fieldPrefixes = {};
 
     /** The offset in {@link #buffer} of each field of the current change's old row, and of the end of the last. */
     private final IntArrayList oldFieldOffsets = new IntArrayList();
@@ -45,6 +47,9 @@ final class ChangeWriter {
     }
 
     private void writeChange(Change change) throws IOException {
+        if (change.getLayout() != layout) {
+            setLayout(change.getLayout(), change.getRow().size());
+        }
         Instant time = change.getTime();
         buffer.appendRaw("{\"operation\":\"").appendRaw(change.getOperation().getText());
         buffer.appendRaw("\",\"time\":");
@@ -68,6 +73,14 @@ final class ChangeWriter {
                             getValue(change.getRow(), index), change.getRow().getType(index));
         }
         buffer.appendRaw("}\n");
+    }
+
+    private void setLayout(ChangeLayout newLayout, int valueCount) {
+        layout = newLayout;
+        fieldPrefixes = new byte[valueCount][];
+        newLayout
+                .getAllColumns()
+                .forEach(column -> fieldPrefixes[column.getOldIndex()] = encodeFieldPrefix(column.getName()));
     }
 
     /** Writes null without {@code columns}, as does {@link #writeNewRow}. */
@@ -102,7 +115,7 @@ final class ChangeWriter {
 
     private void writeField(boolean isFirst, ChangeColumn column, byte @Nullable [] value) throws IOException {
         buffer.write(isFirst ? '{' : ',');
-        buffer.write(fieldPrefixesByName.computeIfAbsent(column.getName(), ChangeWriter::encodeFieldPrefix));
+        buffer.write(fieldPrefixes[column.getOldIndex()]);
         buffer.appendValue(value, column.getType());
     }
 

@@ -5,7 +5,6 @@ import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.BLOB
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.INT;
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.TIMESTAMP;
 import static com.datastax.oss.protocol.internal.ProtocolConstants.DataType.VARCHAR;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -38,9 +37,9 @@ final class JsonBuffer extends OutputStream {
         bytes.writeRaw(array, offset, length);
     }
 
-    /** Appends {@code text} without quotes or escapes. */
+    /** Appends the ASCII {@code text} without quotes or escapes. */
     JsonBuffer appendRaw(String text) {
-        bytes.writeRaw(text.getBytes(UTF_8));
+        bytes.writeAscii(text);
         return this;
     }
 
@@ -84,11 +83,12 @@ final class JsonBuffer extends OutputStream {
     }
 
     private static boolean isPlainAscii(byte[] text) {
+        int mask = 0;
         for (byte character : text) {
-            if (character < ' ' || character == '"' || character == '\\') {
-                return false;
-            }
+            // A term is negative for a control or non-ASCII byte, a quote or a backslash. Without branches, the loop is
+            // vectorized.
+            mask |= (character - ' ') | ((character ^ '"') - 1) | ((character ^ '\\') - 1);
         }
-        return true;
+        return mask >= 0;
     }
 }

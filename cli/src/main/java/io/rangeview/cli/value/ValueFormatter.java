@@ -146,7 +146,26 @@ public final class ValueFormatter {
     /** Returns the text of {@link Instant#toString}, without the cost of its {@link DateTimeFormatter}. */
     public static String formatTimestamp(long epochMillis) {
         LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), ZoneOffset.UTC);
-        return time.toString().concat(time.getSecond() == 0 && time.getNano() == 0 ? ":00Z" : "Z");
+        if (time.getYear() < 0 || time.getYear() > 9999) {
+            return Instant.ofEpochMilli(epochMillis).toString();
+        }
+        char[] text = "0000-00-00T00:00:00.000Z".toCharArray();
+        writeDigits(time.getYear(), text, 4);
+        writeDigits(time.getMonthValue(), text, 7);
+        writeDigits(time.getDayOfMonth(), text, 10);
+        writeDigits(time.getHour(), text, 13);
+        writeDigits(time.getMinute(), text, 16);
+        writeDigits(time.getSecond(), text, 19);
+        writeDigits(time.getNano() / 1_000_000, text, 23);
+        int length = time.getNano() == 0 ? 20 : 24;
+        text[length - 1] = 'Z';
+        return new String(text, 0, length);
+    }
+
+    private static void writeDigits(int value, char[] text, int endIndex) {
+        for (int rest = value, index = endIndex - 1; rest > 0; rest /= 10, index--) {
+            text[index] = (char) ('0' + rest % 10);
+        }
     }
 
     private static void writeScalar(String text, DataType type, JsonGenerator generator) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,15 @@ class JsonBufferTest {
         assertThat(formatValue(new byte[0], DataTypes.INT)).isEqualTo("\"0x\"");
         assertThat(formatValue(new byte[0], DataTypes.TIMESTAMP)).isEqualTo("\"0x\"");
         assertThat(formatValue(null, DataTypes.INT)).isEqualTo("null");
+    }
+
+    @Test
+    void escapesEveryCharacterThatJsonRequires() throws IOException {
+        for (char character = 0; character < 300; character++) {
+            String text = "a".repeat(40) + character;
+            assertThat(formatValue(text.getBytes(UTF_8), DataTypes.TEXT))
+                    .isEqualTo('"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"');
+        }
     }
 
     private static String formatValue(byte[] value, DataType type) throws IOException {

@@ -24,7 +24,18 @@ public final class Change {
         EXPIRE,
         TRUNCATE;
 
+        private static final List<Operation> ALL = List.of(values());
+
         private final String text = name().toLowerCase(Locale.ROOT);
+
+        static Operation parseText(String text) {
+            for (Operation operation : ALL) {
+                if (operation.text.equals(text)) {
+                    return operation;
+                }
+            }
+            throw new IllegalArgumentException("a change has the unknown operation " + text);
+        }
 
         public String getText() {
             return text;

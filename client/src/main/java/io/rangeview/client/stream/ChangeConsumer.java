@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -177,7 +176,8 @@ public final class ChangeConsumer {
                 return false;
             }
             Row row = page.rows.next();
-            if (getGeneration(row) > generation) {
+            long rowGeneration = getGeneration(row);
+            if (rowGeneration > generation) {
                 range.blockedRow = row;
                 return true;
             }
@@ -188,9 +188,9 @@ public final class ChangeConsumer {
                 range.readWeight = 1;
                 return true;
             }
-            Change.Operation operation = Change.Operation.valueOf(operationText.toUpperCase(Locale.ROOT));
+            Change.Operation operation = Change.Operation.parseText(operationText);
             // On a replica that has trimmed less, the earliest cursor can start in an earlier generation.
-            if (operation != Change.Operation.TRUNCATE && getGeneration(row) == generation) {
+            if (operation != Change.Operation.TRUNCATE && rowGeneration == generation) {
                 page.layout = page.layout == null ? new ChangeLayout(row.getColumnDefinitions()) : page.layout;
                 changes.add(new Change(operation, row, page.layout));
             }
