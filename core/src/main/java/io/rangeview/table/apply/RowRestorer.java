@@ -19,6 +19,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.state.RangeState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -56,14 +57,41 @@ public final class RowRestorer {
             return new WriteOutcome(command.id(), RequestException.createStaleSchema(content.stagedTableId()));
         }
         List<PendingDelete.Remainder> deletes = content.decodePendingDeletes();
-        content.rows().forEach(row -> restoreRow(table, row, deletes));
+        List<byte[]> keys = content.rows().stream()
+                .map(row -> replaceTableId(row.key(), content.stagedTableId()))
+                .toList();
+        boolean areAbsent = areAbsent(keys);
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] key = keys.get(index);
+            restoreRow(
+                    table,
+                    key,
+                    areAbsent ? null : buffer.getRecord(key),
+                    content.rows().get(index),
+                    deletes);
+        }
         return new WriteOutcome(command.id(), null);
     }
 
-    private void restoreRow(BaseTable table, RowMutation row, List<PendingDelete.Remainder> deletes) {
+    /** Returns whether {@code keys} ascend within an interval that has no record. One seek then replaces a read of each. */
+    private boolean areAbsent(List<byte[]> keys) {
+        for (int index = 1; index < keys.size(); index++) {
+            if (Arrays.compareUnsigned(keys.get(index - 1), keys.get(index)) >= 0) {
+                return false;
+            }
+        }
+        return keys.size() > 1
+                && buffer.listKeys(new KeyRange(keys.getFirst(), KeyRange.getSuccessor(keys.getLast())), 1)
+                        .isEmpty();
+    }
+
+    private void restoreRow(
+            BaseTable table,
+            byte[] key,
+            byte @Nullable [] oldRecord,
+            RowMutation row,
+            List<PendingDelete.Remainder> deletes) {
         int tableId = table.getTable().id();
-        byte[] key = replaceTableId(row.key(), tableId);
-        byte[] oldRecord = buffer.getRecord(key);
         boolean isPart = row.largeValues().size()
                 < BaseRow.decodeLiveCells(row.record()).cells().stream()
                         .filter(Cell::isLarge)
