@@ -12,9 +12,14 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.codec.ByteReader;
+import io.rangeview.coordinator.message.RangeRequest;
+import io.rangeview.request.Conditions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -29,12 +34,13 @@ import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Restores a time at which a committed batch has been applied to its first partition, and has only locked its second. */
 class StalledBatchRestoreTest {
+    private static final int REQUEST_TAG = 0;
     private static final int FIRST_ID = 0;
     private static final int BATCH_STOP = 3900;
     private static final int INITIAL_DRIVER = 1;
@@ -141,17 +147,37 @@ class StalledBatchRestoreTest {
     /** Starts one batch for each of {@code stalledOperations}. */
     private void stallBatches(RowOperation... stalledOperations) {
         cluster.waitUntilHealthy();
+        // The coordinator's requests to itself are no messages, so only the second part misses its commit.
+        network.setFilter((_, _, channel, message) -> channel == Channel.REQUEST && isCommitOrResolve(message));
         for (RowOperation operation : stalledOperations) {
-            List<PartitionWrite> parts = List.of(createPart(FIRST_ID, BATCH_UPSERT), createPart(stalledId, operation));
-            // Only the second part's prepare and its vote pass. The coordinator's requests to itself are no messages.
-            var messageCount = new AtomicInteger();
-            network.setFilter((_, _, channel, _) -> channel == Channel.REQUEST && messageCount.incrementAndGet() > 2);
+            // Conditions make the coordinator confirm the parts. A later batch would wait for an unconfirmed one.
+            List<PartitionWrite> parts = Stream.of(createPart(FIRST_ID, BATCH_UPSERT), createPart(stalledId, operation))
+                    .map(part -> operation instanceof RowOperation.DeleteRange
+                            ? part.withConditions(new Conditions(List.of(), List.of()))
+                            : part)
+                    .toList();
             var _ = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
-            cluster.runFor(Duration.ofMillis(30));
+            cluster.runFor(Duration.ofMillis(60));
         }
         cluster.runFor(Duration.ofMillis(500));
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
                 .containsOnlyOnce(BATCH_DRIVER);
+    }
+
+    private static boolean isCommitOrResolve(byte[] message) {
+        var reader = new ByteReader(message);
+        if (reader.readByte() != REQUEST_TAG) {
+            return false;
+        }
+        reader.skip(Long.BYTES); // The call id.
+        var _ = reader.readVarInt(); // The attempt.
+        var _ = reader.readVarInt(); // The range.
+        if (!(RangeRequest.readFrom(reader) instanceof RangeRequest.Write request)
+                || request.write().kind() != WriteKind.TRANSACTION_STEP) {
+            return false;
+        }
+        int tag = request.write().payload()[0];
+        return tag == TransactionRequest.COMMIT_TAG || tag == TransactionRequest.RESOLVE_TAG;
     }
 
     private PartitionWrite createPart(int id, RowOperation operation) {
