@@ -1,7 +1,8 @@
 """Measures a local cluster of three distant sites while it is idle, under load, without site1, and while site1 returns.
 
 Each site has a probe, which sends sequential writes and view reads through the Python driver's default policies.
-`bench` adds a checked load in site2. The exit status is 1 if a target is missed.
+`bench` adds a checked load in site2, and finally sends a fixed --rate from site1.
+The exit status is 1 if a target is missed.
 """
 
 import argparse
@@ -146,27 +147,31 @@ class SiteDrill:
         self.network.reconnect_sites()
         self.start_nodes()
 
-    def start_bench(self) -> "subprocess.Popen[bytes]":
+    def start_bench(self, site: str, duration_seconds: int) -> "subprocess.Popen[bytes]":
         arguments = (
-            *("bench", "--contact-points", self.host, "--rows", 20000, "--rate", self.options.rate, "--sessions", 1),
-            *("--seconds", BENCH_START_SECONDS + 3 * self.options.phase_seconds, "--progress-seconds", 1),
-            *("--timeline-file", self.options.directory / "timeline.csv"),
+            *("bench", "--contact-points", self.addresses_by_site[site][0], "--rows", 20000, "--sessions", 1),
+            *("--rate", self.options.rate, "--seconds", duration_seconds, "--progress-seconds", 1),
+            *("--timeline-file", self.options.directory / f"bench-{site}.csv"),
         )
-        with open(self.options.directory / "bench.log", "w") as log:
+        with open(self.options.directory / f"bench-{site}.log", "w") as log:
             return subprocess.Popen([self.options.launcher, *map(str, arguments)], stdout=log, stderr=log)
+
+    def read_timeline(self, site: str) -> list[dict[str, str]]:
+        with open(self.options.directory / f"bench-{site}.csv") as timeline:
+            return list(csv.DictReader(timeline))
 
     def run_phases(self) -> None:
         for site in SITES:
             self.start_probe(site)
         expected_placements = self.read_placements()
-        bench = self.start_bench()
+        bench = self.start_bench(SITES[1], BENCH_START_SECONDS + 3 * self.options.phase_seconds)
         try:
             time.sleep(BENCH_START_SECONDS)
             self.run_phase("load")
             self.run_phase("loss", self.lose_site)
             self.check_target(self.read_placements() == expected_placements, "replicas moved during the loss")
             self.run_phase("return", self.restart_site)
-            self.check_target(bench.wait() == 0, "bench failed; see bench.log")
+            self.check_target(bench.wait() == 0, f"bench failed; see bench-{SITES[1]}.log")
         finally:
             bench.kill()
         self.wait_until_healthy()
@@ -174,6 +179,21 @@ class SiteDrill:
         self.run_phase("idle")
         for site in SITES:
             self.measure_other_statements(site)
+
+    def measure_preferred_site_load(self) -> None:
+        """Sends the whole load from the preferred site. A closed loop would measure only its own queue."""
+        if self.options.no_preferred_site or self.options.rate == "max":
+            return
+        bench = self.start_bench(LOST_SITE, self.options.phase_seconds)
+        try:
+            self.check_target(bench.wait() == 0, f"bench failed; see bench-{LOST_SITE}.log")
+        finally:
+            bench.kill()
+        rows = [row for row in self.read_timeline(LOST_SITE) if row["phase"] == "measure"]
+        median_millis = statistics.median([float(row["write_p50_millis"]) for row in rows] or [float("inf")])
+        result = f"bench in {LOST_SITE}: the median write takes {median_millis:.1f} ms"
+        print(f"{result}\n")
+        self.check_target(median_millis < self.options.round_trip_millis + MAX_WRITE_OVERHEAD_MILLIS, result)
 
     def measure_other_statements(self, site: str) -> None:
         session = self.connect_to_site(site)
@@ -212,13 +232,15 @@ class SiteDrill:
                     )
 
     def report_bench(self) -> None:
-        with open(self.options.directory / "timeline.csv") as timeline:
-            all_rows = list(csv.DictReader(timeline))
+        all_rows = self.read_timeline(SITES[1])
         print(f"\n{'phase':8}{'bench writes/s':>15}{'longest write ms':>18}{'failed':>8}")
         for phase, (start_seconds, end_seconds) in self.phase_intervals.items():
             if phase == "idle":
                 continue
             rows = [row for row in all_rows if start_seconds < float(row["unix_seconds"]) <= end_seconds]
+            if not rows:
+                self.misses.append(f"{phase}, bench: it was not running; its initial load may have been too slow")
+                continue
             rate = statistics.mean(float(row["writes_per_second"]) for row in rows)
             write_millis = max(float(row["write_max_millis"]) for row in rows)
             failure_count = sum(int(row["error_count"]) for row in rows)
@@ -252,6 +274,7 @@ def run_drill() -> int:
     try:
         drill.create_cluster()
         drill.run_phases()
+        drill.measure_preferred_site_load()
     finally:
         drill.run_command("cluster", "stop", "--directory", options.directory)
     drill.report_probes()
