@@ -32,6 +32,7 @@ final class Candidate implements Role {
     private @Nullable Confirmation confirmation;
     private int remainingTicks;
     private boolean isRequestDue = true;
+    private boolean hasRejection;
     private boolean hasYielded;
     private int remainingYieldTicks;
 
@@ -40,7 +41,7 @@ final class Candidate implements Role {
         this.isPreVote = isPreVote;
         votes = new VoteTally(replica);
         isExcused = replica.isDiskLost.or(unsyncedVoterIds::contains);
-        remainingTicks = replica.drawElectionTicks();
+        remainingTicks = isPreVote ? replica.drawElectionTicks() : replica.drawCampaignTicks();
     }
 
     @Override
@@ -77,6 +78,9 @@ final class Candidate implements Role {
             repeatRequests();
         }
         if (replica.isHardStateDurable() && --remainingTicks <= 0) {
+            if (!isPreVote && !hasRejection && confirmation == null) {
+                replica.recordUnansweredCampaign();
+            }
             replica.becomeFollower(replica.getTerm(), Replica.NO_NODE).shortenElectionTimeout(0);
         }
         return true;
@@ -111,6 +115,7 @@ final class Candidate implements Role {
                 votes.recordGrant(senderId, response.isVerified());
             } else if (!isPreVote && confirmation == null) {
                 // The vote may be split. A pre-vote is harmless if it is not.
+                hasRejection = true;
                 int retryTicks = replica.random.nextInt(2, 2 + 2 * replica.options.heartbeatTicks());
                 remainingTicks = Math.min(remainingTicks, retryTicks);
             }

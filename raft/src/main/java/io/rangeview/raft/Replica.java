@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that outlives a {@link Role}, and the transitions between roles. */
 final class Replica {
     static final long NO_NODE = 0;
+    private static final int MAX_CAMPAIGN_TIMEOUT_FACTOR = 4;
 
     private record WithheldMessage(long recipientId, Message message) {}
 
@@ -47,6 +48,7 @@ final class Replica {
     private long flushedHardStateVersion;
     private long durableHardStateVersion;
     private Role role;
+    private int campaignTimeoutFactor = 1;
 
     /** The voters whose latest answer to a campaign of this replica was unverified. */
     final Set<Long> unverifiedVoterIds = new HashSet<>();
@@ -135,10 +137,22 @@ final class Replica {
         return random.nextInt(options.minElectionTicks(), options.maxElectionTicks());
     }
 
+    int drawCampaignTicks() {
+        return campaignTimeoutFactor * drawElectionTicks();
+    }
+
+    /** A vote needs a sync, and a pre-vote does not. So a voter whose disk is slower than the timeout would otherwise fail every campaign. */
+    void recordUnansweredCampaign() {
+        campaignTimeoutFactor = Math.min(2 * campaignTimeoutFactor, MAX_CAMPAIGN_TIMEOUT_FACTOR);
+    }
+
     /** Follows {@code leaderId}, which may be {@link #NO_NODE}, in {@code term}. */
     Follower becomeFollower(long term, long leaderId) {
         if (term > getTerm()) {
             saveHardState(new HardState(term, NO_NODE, hardState.isLogDiscarded()));
+        }
+        if (leaderId != NO_NODE) {
+            campaignTimeoutFactor = 1;
         }
         Follower follower = new Follower(this, leaderId);
         changeRole(follower);
@@ -157,6 +171,7 @@ final class Replica {
     /** The quorum that elected this replica has confirmed its log and term, which verifies it. */
     void becomeLeader() {
         markVerified();
+        campaignTimeoutFactor = 1;
         changeRole(new Leader(this));
     }
 

@@ -66,6 +66,18 @@ class ElectionTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
+    void electsLeaderWhenOnlyARequiredVoterSyncsSlowerThanElectionTimeout(long seed) {
+        SimulatedGroup group = startGroup(seed);
+        group.isolateNode(3);
+        commitCommand(group);
+        group.getReplica(3).setExtraSyncMillis(1200);
+        group.getReplica(1).crash();
+        group.healNetwork();
+        group.runUntil("node 2 to lead", 10_000, () -> group.getNode(2).isLeader());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
     void electsLeaderWithRoundTripsOf300Milliseconds(long seed) {
         SimulatedGroup group = startGroup(seed);
         group.maxDelayMillis = 160;

@@ -24,6 +24,7 @@ final class SimulatedReplica implements RaftOutput {
     private int incarnation;
     private long writeCount;
     private long lastSyncMillis;
+    private int extraSyncMillis;
     private boolean isFlushScheduled;
     private boolean isPullingSnapshot;
     private boolean isEligible = true;
@@ -138,6 +139,10 @@ final class SimulatedReplica implements RaftOutput {
         if (isRunning() && node.handleTick(tickNumber)) {
             scheduleFlush();
         }
+    }
+
+    void setExtraSyncMillis(int millis) {
+        extraSyncMillis = millis;
     }
 
     void setEligible(boolean newIsEligible) {
@@ -259,7 +264,7 @@ final class SimulatedReplica implements RaftOutput {
         SyncPoint point = node.flush();
         if (point != null) {
             long syncedWriteCount = writeCount;
-            lastSyncMillis = Math.max(lastSyncMillis, group.getNowMillis() + group.drawSyncMillis());
+            lastSyncMillis = Math.max(lastSyncMillis, group.getNowMillis() + group.drawSyncMillis() + extraSyncMillis);
             scheduleWhileRunning(lastSyncMillis - group.getNowMillis(), () -> {
                 persistWrites(syncedWriteCount - (writeCount - unsyncedWrites.size()));
                 handleInput(raftNode -> raftNode.handleSync(point));

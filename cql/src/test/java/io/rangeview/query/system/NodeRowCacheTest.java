@@ -19,7 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class NodeRowCacheTest {
-    private final AtomicReference<ClusterMetadata> metadata = new AtomicReference<>(createMetadata(1, 9042, 1, Schema.EMPTY));
+    private final AtomicReference<ClusterMetadata> metadata =
+            new AtomicReference<>(createMetadata(1, 9042, 1, Schema.EMPTY));
     private final NodeRowCache cache = new NodeRowCache(metadata::get, _ -> List.of(new SystemRow()));
 
     @Test
