@@ -23,6 +23,11 @@ public record KeyRange(byte[] start, byte[] end) implements Encodable {
         return new KeyRange(prefix, end);
     }
 
+    /** Returns the range that contains only {@code key}. */
+    public static KeyRange ofKey(byte[] key) {
+        return new KeyRange(key, getSuccessor(key));
+    }
+
     /** Returns the lowest key above {@code key}. */
     public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
@@ -34,6 +39,11 @@ public record KeyRange(byte[] start, byte[] end) implements Encodable {
 
     public boolean isEmpty() {
         return Arrays.compareUnsigned(start, end) >= 0;
+    }
+
+    /** Returns whether {@code start} is the only key. */
+    public boolean isSingleKey() {
+        return end.length == start.length + 1 && end[start.length] == 0 && Arrays.mismatch(start, end) == start.length;
     }
 
     /** Returns the keys in both ranges; the result may be empty. */

@@ -6,11 +6,17 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
 
-/** A snapshot of RocksDB, opened in {@code epoch} of {@code cache} or later, whose scans of rows use that cache. */
+/** A snapshot of RocksDB, opened in {@code epoch} of {@code cache} or later, whose reads of rows use that cache. */
 record CachingSnapshot(IntervalCache cache, long epoch, StoreSnapshot database) implements StoreSnapshot {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return database.get(family, key);
+        KeyRange keys = KeyRange.ofKey(key);
+        if (family != Family.ROWS || cache.getIntervals().findLowestInterval(keys) == null) {
+            return database.get(family, key);
+        }
+        try (StoreIterator records = new CachingIterator(this, keys, false)) {
+            return records.next() ? records.getValue() : null;
+        }
     }
 
     @Override

@@ -96,6 +96,9 @@ final class LayeredSnapshot implements StoreSnapshot {
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
         checkNotReleased();
+        if (family == Family.ROWS && !isBulkScan && new KeyRange(start, end).isSingleKey()) {
+            return new SingleKeyIterator(start, get(family, start));
+        }
         WriteBuffer olderBuffer = flushingBuffer;
         Function<Scan, StoreIterator> databaseLayer =
                 scan -> databaseSnapshot.openIterator(family, scan.start(), scan.end(), isReversed, isBulkScan);

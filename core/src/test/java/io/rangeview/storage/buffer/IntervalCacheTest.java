@@ -2,6 +2,7 @@ package io.rangeview.storage.buffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
@@ -98,6 +99,39 @@ final class IntervalCacheTest {
         writeAndFlush(100, 400, new byte[VALUE_BYTES + 1]);
 
         assertThat(scanKeys(0, 1000, false)).isZero();
+    }
+
+    @Test
+    void scanOfOneKeyIsAPointRead() {
+        writeAndFlush(0, 2, new byte[VALUE_BYTES]);
+        writeKeys(1, 3, new byte[VALUE_BYTES + 1]);
+        SnapshotPair snapshots = openSnapshots();
+        writeKeys(0, 4, new byte[VALUE_BYTES + 2]);
+
+        for (int row = 0; row < 4; row++) {
+            KeyRange keys = KeyRange.ofKey(Values.encodeInt(row));
+            var iterators = new IteratorPair(
+                            snapshots.actual().openIterator(Family.ROWS, keys.start(), keys.end(), false, false),
+                            snapshots.expected().openIterator(Family.ROWS, keys.start(), keys.end(), false, false));
+            iterators.compareRecords(2);
+            iterators.actual().close();
+        }
+
+        assertThat(cache.getUsage().missCount()).isZero();
+    }
+
+    @Test
+    void pointReadUsesCachedInterval() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+        scanKeys(0, 1000, false);
+        writeAndFlush(100, 101, new byte[1]);
+
+        try (StoreSnapshot snapshot = openSnapshots().actual()) {
+            assertThat(snapshot.get(Family.ROWS, Values.encodeInt(100))).hasSize(1);
+            assertThat(snapshot.get(Family.ROWS, Values.encodeInt(200))).isNull();
+        }
+
+        assertThat(cache.getUsage().hitCount()).isEqualTo(2);
     }
 
     @Test

@@ -58,7 +58,11 @@ final class ClusteringRanges {
     /** Returns the rows of the usual page read, one prefix and bounds on one column, without building lists of ranges. */
     static KeyRange evaluateSingleRange(
             Table table, byte[] partitionPrefix, List<byte[]> prefix, Slice slice, Scope scope) {
-        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(table, partitionPrefix, prefix));
+        byte[] prefixKey = RowKeys.encodeRowKey(table, partitionPrefix, prefix);
+        if (prefix.size() == table.clusteringKey().size()) {
+            return KeyRange.ofKey(prefixKey);
+        }
+        KeyRange keys = KeyRange.ofPrefix(prefixKey);
         for (int side = 0; side < 2; side++) {
             boolean isLowerBound = side == 0;
             Bound bound = isLowerBound ? slice.lowerBound() : slice.upperBound();
