@@ -30,7 +30,9 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>While the event loops are saturated, a further attempt would use it up too. A read then prefers this node, and accepts any lag within {@code max_staleness}.
  */
 final class ReplicaSelector {
-    private static final int MAX_PENDING_READS_WITH_AFFINITY = 4;
+    /** Another replica reads the table files, at several times the cost, so a short queue must not divert reads. */
+    private static final int MAX_PENDING_READS_WITH_AFFINITY = 32;
+
     private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
     private final CoordinatorEnvironment environment;
@@ -166,6 +168,7 @@ final class ReplicaSelector {
     /** Returns the replica that caches the partition of {@code viewRead}, or 0 if that is not worth a hop. */
     private long findCachingReplica(int range, ReadRequest viewRead, int pendingViewReadCount) {
         if (viewRead.rowLimit() == 1
+                || viewRead.keys().isSingleKey()
                 || pendingViewReadCount >= MAX_PENDING_READS_WITH_AFFINITY
                 || !environment.doViewsExceedCache().getAsBoolean()
                 || environment.isSlowNode().test(environment.runtime().nodeId())) {
