@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of {@link Family#ROWS} that have been written, in native memory, as far as that allows. Every write first reads its row, and a
  * block cache serves that badly: each flush and compaction moves the busy rows to new blocks. A full cache compresses the rows that are
- * seldom written, and then evicts them. Thread-safe. See journal/design/resident-rows.md.
+ * seldom written, then grows, and last evicts them. Thread-safe. See journal/design/resident-rows.md.
  *
  * <p>The memory is a sequence of <em>stripes</em>, each with one chunk of every shard. So the cache grows and shrinks at the end of its region.
  *
@@ -68,9 +68,12 @@ final class RowCache implements AutoCloseable {
         compressor = new RowCompressor(Math.max(maxBytes, MIN_TRAINING_INTERVAL_BYTES));
         for (long index = 0; index < shardCount; index++) {
             shards.add(new RowCacheShard(
-                    region.getMemory().asSlice(index * RowCacheShard.CHUNK_BYTES), stripeBytes, compressor));
+                    region.getMemory().asSlice(index * RowCacheShard.CHUNK_BYTES),
+                    stripeBytes,
+                    minChunkLimit,
+                    compressor));
         }
-        setChunkLimit(minChunkLimit);
+        chunkLimit = minChunkLimit;
     }
 
     /** Returns the value of {@code key}, or null if it is not cached or its checksum is wrong. */
@@ -194,7 +197,7 @@ final class RowCache implements AutoCloseable {
     }
 
     private boolean needsMoreMemory() {
-        return chunkLimit < maxChunkLimit && shards.getFirst().getChunkCount() == chunkLimit;
+        return chunkLimit < maxChunkLimit && shards.getFirst().needsMoreChunks();
     }
 
     private void setChunkLimit(int limit) {

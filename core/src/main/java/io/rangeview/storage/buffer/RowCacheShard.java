@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 4 .. 1 -> one less   each write of a cached row has raised it
- * 0      -> COLD       the value is compressed
+ * 0      -> COLD       the value is compressed, if the shard is crowded
  * COLD   -> REMOVED    only if the shard is full of live records
  * </pre>
  *
- * <p>A shard without a free chunk also compresses a value as it is written, unless its row is hot. Otherwise new rows would evict
- * others while all could fit.
+ * <p>A shard is <em>crowded</em> once its live records nearly fill its guaranteed chunks. It then also compresses a value as it is written, unless
+ * its row is hot. It does so even if it has further chunks, because it loses their rows whenever the process needs that memory.
  *
  * <p>A record's address is 1 plus its offset in the concatenated chunks, so zeroed memory is an empty table.
  */
@@ -37,8 +37,16 @@ final class RowCacheShard {
     private static final int REMOVED = -2;
     private static final int NO_ADDRESS = 0;
 
+    /** An unused chunk is not resident yet, so the process still counts it as spare memory. */
+    private static final int MAX_UNUSED_CHUNK_COUNT = 2;
+
     /** Bounds the bytes that compactions move for each byte that they free. */
     private static final int MAX_LIVE_BYTES_PER_CHUNK = CHUNK_BYTES - CHUNK_BYTES / 16;
+
+    /** The margin to {@link #MAX_LIVE_BYTES_PER_CHUNK} takes the new rows until the shard has grown. */
+    private static final int GROWTH_LIVE_BYTES_PER_CHUNK = CHUNK_BYTES - CHUNK_BYTES / 8;
+
+    private static final int CROWDED_LIVE_BYTES_PER_CHUNK = CHUNK_BYTES - CHUNK_BYTES / 4;
 
     /** After this many compactions for one record, the free space is too fragmented for it. */
     private static final int MAX_COMPACTIONS_WITHOUT_EVICTION = 4;
@@ -52,6 +60,7 @@ final class RowCacheShard {
     private final ReentrantLock lock = new ReentrantLock();
     private final MemorySegment memory;
     private final long chunkStrideBytes;
+    private final int guaranteedChunkCount;
     private final RowCompressor compressor;
     private final int[] usedBytesByChunk = new int[MAX_CHUNK_COUNT];
     private final List<KeyIntervals> hiddenKeys = new ArrayList<>();
@@ -62,6 +71,9 @@ final class RowCacheShard {
     /** The size of the records with at least {@link #MIN_HOT_USE_COUNT}. */
     private int hotBytes;
 
+    /** The compactions that reach every record which was written without an attempt to compress it. They evict nothing. */
+    private int compactionsUntilCompressed;
+
     private long evictionsSinceHit;
     private boolean isClosed;
 
@@ -71,9 +83,11 @@ final class RowCacheShard {
     private int evictionCount;
 
     /** {@code memory} starts with a zeroed chunk for the buckets. The chunks of records follow at multiples of {@code chunkStrideBytes}. */
-    RowCacheShard(MemorySegment memory, long chunkStrideBytes, RowCompressor compressor) {
+    RowCacheShard(MemorySegment memory, long chunkStrideBytes, int guaranteedChunkCount, RowCompressor compressor) {
         this.memory = memory;
         this.chunkStrideBytes = chunkStrideBytes;
+        this.guaranteedChunkCount = guaranteedChunkCount;
+        this.chunkLimit = guaranteedChunkCount;
         this.compressor = compressor;
     }
 
@@ -119,7 +133,10 @@ final class RowCacheShard {
             // With uniform keys, most rows would become hot in time.
             boolean isHot = oldUseCount >= MIN_HOT_USE_COUNT
                     || (oldUseCount + 1 == MIN_HOT_USE_COUNT && hotBytes < liveBytes / MIN_LIVE_BYTES_PER_HOT_BYTE);
-            byte[] compressedValue = isHot || !shouldCompressWrites() ? null : compressor.compressValue(value);
+            byte[] compressedValue = isHot || !shouldCompress() ? null : compressor.compressValue(value);
+            if (!shouldCompress()) {
+                compactionsUntilCompressed = chunkLimit;
+            }
             int requiredBytes =
                     CachedRow.HEADER_BYTES + key.length + (compressedValue == null ? value : compressedValue).length;
             if (row == null
@@ -163,6 +180,9 @@ final class RowCacheShard {
     /** Sets the number of usable chunks, which is at least 1, and removes the records of the others. */
     void setChunkLimit(int limit) {
         runLocked(() -> {
+            if (compactionsUntilCompressed > 0) {
+                compactionsUntilCompressed += Math.max(0, limit - chunkLimit);
+            }
             chunkLimit = limit;
             while (chunkCount > limit) {
                 removeChunkRows(--chunkCount, _ -> true);
@@ -172,8 +192,8 @@ final class RowCacheShard {
         });
     }
 
-    int getChunkCount() {
-        return chunkCount;
+    boolean needsMoreChunks() {
+        return liveBytes > chunkLimit * GROWTH_LIVE_BYTES_PER_CHUNK && chunkCount + MAX_UNUSED_CHUNK_COUNT > chunkLimit;
     }
 
     /** The count wraps around. */
@@ -279,11 +299,13 @@ final class RowCacheShard {
         openChunkIndex = compactedChunkIndex;
         int endOffset = usedBytesByChunk[openChunkIndex];
         usedBytesByChunk[openChunkIndex] = 0;
+        boolean mayEvict = compactionsUntilCompressed == 0 || evictionsSinceHit >= MAX_EVICTIONS_WITHOUT_HIT;
+        compactionsUntilCompressed = Math.max(0, compactionsUntilCompressed - 1);
         for (int offset = 0; offset < endOffset; ) {
             CachedRow row = getRow(openChunkIndex, offset);
             offset += row.getSize();
             if (row.getUseCount() != REMOVED) {
-                lowerUseCount(row, isEvictionForced || liveBytes > chunkCount * MAX_LIVE_BYTES_PER_CHUNK);
+                lowerUseCount(row, mayEvict && (isEvictionForced || liveBytes > chunkCount * MAX_LIVE_BYTES_PER_CHUNK));
             }
             if (row.getUseCount() != REMOVED) {
                 CachedRow target = allocateRow(findLink(row.getHash()), row.getSize());
@@ -292,8 +314,9 @@ final class RowCacheShard {
         }
     }
 
-    private boolean shouldCompressWrites() {
-        return compactedChunkIndex >= 0 && chunkCount == chunkLimit && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT;
+    private boolean shouldCompress() {
+        return liveBytes > guaranteedChunkCount * CROWDED_LIVE_BYTES_PER_CHUNK
+                && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT;
     }
 
     private void setUseCount(CachedRow row, int useCount) {
@@ -306,7 +329,7 @@ final class RowCacheShard {
         int useCount = row.getUseCount();
         if (useCount > 0) {
             setUseCount(row, useCount - 1);
-        } else if (useCount == 0 && evictionsSinceHit < MAX_EVICTIONS_WITHOUT_HIT) {
+        } else if (useCount == 0 && shouldCompress()) {
             int uncompressedSize = row.getSize();
             row.compressValue(compressor);
             setUseCount(row, COLD);

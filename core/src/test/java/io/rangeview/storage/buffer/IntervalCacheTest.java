@@ -111,8 +111,8 @@ final class IntervalCacheTest {
         for (int row = 0; row < 4; row++) {
             KeyRange keys = KeyRange.ofKey(Values.encodeInt(row));
             var iterators = new IteratorPair(
-                            snapshots.actual().openIterator(Family.ROWS, keys.start(), keys.end(), false, false),
-                            snapshots.expected().openIterator(Family.ROWS, keys.start(), keys.end(), false, false));
+                    snapshots.actual().openIterator(Family.ROWS, keys.start(), keys.end(), false, false),
+                    snapshots.expected().openIterator(Family.ROWS, keys.start(), keys.end(), false, false));
             iterators.compareRecords(2);
             iterators.actual().close();
         }

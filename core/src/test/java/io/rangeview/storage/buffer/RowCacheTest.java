@@ -146,6 +146,46 @@ final class RowCacheTest {
     }
 
     @Test
+    void borrowsOnlyTheMemoryThatCompressedRowsNeed() {
+        try (var rows = new RowCache(1 << 20, 8 << 20)) {
+            for (int step = 0; step < 140; step++) { // 5.6 MB of values.
+                writeTextRows(rows, IntStream.range(step * 100, (step + 1) * 100));
+                rows.adjustCapacity(1 << 20);
+            }
+
+            assertThat(countCorrectHits(rows)).isEqualTo(14_000);
+            assertThat(rows.getUsage().usedBytes()).isLessThan(4 << 20);
+        }
+    }
+
+    @Test
+    void compressesTheRowsOfABulkLoadBeforeItEvictsAgain() {
+        try (var rows = new RowCache(2 << 20, 4 << 20)) {
+            WriteSink bulkSink = rows.wrapSink(new MapSink(expectedRows));
+            IntStream.range(0, 13_500).forEach(row -> bulkSink.put(Family.ROWS, encodeKey(row), createText(400)));
+            assertThat(countCorrectHits(rows)).isLessThan(9000);
+
+            for (int row = 0; row < 13_500; row++) {
+                rows.addRowIfAbsent(encodeKey(row), expectedRows.get(encodeKey(row)));
+                rows.adjustCapacity(1 << 20);
+            }
+
+            assertThat(countCorrectHits(rows)).isEqualTo(13_500);
+        }
+    }
+
+    @Test
+    void compressesNothingWhileTheRowsFitEasily() {
+        int rowCount = 1000;
+        for (int round = 0; round < 10; round++) {
+            IntStream.range(0, rowCount).forEach(row -> sink.delete(Family.ROWS, encodeKey(row)));
+            writeTextRows(cache, IntStream.range(0, rowCount));
+        }
+
+        assertThat(cache.getUsage().usedBytes()).isGreaterThan(rowCount * 400L);
+    }
+
+    @Test
     void returnsOnlyTheLastWrittenValueWhileCapacityChanges() {
         try (var rows = new RowCache(1 << 20, 6 << 20)) {
             WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
@@ -169,15 +209,17 @@ final class RowCacheTest {
     void growsIntoSpareMemoryAndShrinksToItsMinimum() {
         try (var rows = new RowCache(1 << 20, 8 << 20)) {
             assertThat(rows.isAdjustable()).isFalse();
+            WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
             for (int step = 0; step < 100; step++) {
-                writeTextRows(rows, IntStream.range(step * 100, (step + 1) * 100));
+                IntStream.range(step * 100, (step + 1) * 100)
+                        .forEach(row -> rowSink.put(Family.ROWS, encodeKey(row), createValue(400)));
                 rows.adjustCapacity(1 << 20);
             }
             assertThat(countCorrectHits(rows)).isEqualTo(10_000);
 
             rows.adjustCapacity(-1 << 20);
-            // The records take 4,350,000 bytes, and up to two of the eight released stripes were empty.
-            assertThat(rows.getUsage().usedBytes()).isBetween(3_300_000L, 3_570_000L);
+            // The records take 4,350,000 bytes, and one to three of the eight released stripes were empty.
+            assertThat(rows.getUsage().usedBytes()).isBetween(3_430_000L, 3_700_000L);
             rows.adjustCapacity(-1 << 30);
             assertThat(rows.getUsage().usedBytes()).isBetween(800_000L, 1L << 20);
         }
@@ -221,9 +263,7 @@ final class RowCacheTest {
     }
 
     private static RowCacheShard createShard(MemorySegment memory) {
-        var shard = new RowCacheShard(memory, RowCacheShard.CHUNK_BYTES, new RowCompressor(Long.MAX_VALUE));
-        shard.setChunkLimit(1);
-        return shard;
+        return new RowCacheShard(memory, RowCacheShard.CHUNK_BYTES, 1, new RowCompressor(Long.MAX_VALUE));
     }
 
     /** Reads each row first, as apply does. Without hits, the cache assumes a bulk load and pauses compression. */
