@@ -201,8 +201,13 @@ final class Shard {
                 shared.viewControl(),
                 connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
+        var recoveryGate = new RecoveryGate(
+                runtime.getNowNanos(),
+                transport,
+                loads,
+                () -> metadata.schema().getViews().stream().map(view -> gate.sampleStatus(view.id(), runtime.shardIndex())));
         this.lifecycle = new ShardLifecycle(
-                runtime, replayMonitor, connectivity, loads, replicas, () -> isMoveTarget, environment.compiler());
+                runtime, replayMonitor, recoveryGate, connectivity, loads, replicas, () -> isMoveTarget, environment.compiler());
         this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
 
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {

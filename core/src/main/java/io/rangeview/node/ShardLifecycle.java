@@ -41,6 +41,7 @@ final class ShardLifecycle {
     private final ShardRuntime runtime;
     private final BooleanSupplier isReceivingRanges;
     private final ReplayMonitor replayMonitor;
+    private final RecoveryGate recoveryGate;
     private final Connectivity connectivity;
     private final LoadDirectory loads;
     private final WriteLoadMeter writeLoad;
@@ -48,6 +49,7 @@ final class ShardLifecycle {
     private final CompilerPriorityPolicy compilerPriority;
     private final ServiceRamp ramp = new ServiceRamp();
     private final CompletableFuture<Void> clientReadiness = new CompletableFuture<>();
+    private boolean isWarmEnoughForClients;
     private boolean isWarm;
     private boolean isCodeCold = true;
     private boolean isStopping;
@@ -62,6 +64,7 @@ final class ShardLifecycle {
     ShardLifecycle(
             ShardRuntime runtime,
             ReplayMonitor replayMonitor,
+            RecoveryGate recoveryGate,
             Connectivity connectivity,
             LoadDirectory loads,
             ReplicaHost replicas,
@@ -69,6 +72,7 @@ final class ShardLifecycle {
             JitCompiler compiler) {
         this.runtime = runtime;
         this.replayMonitor = replayMonitor;
+        this.recoveryGate = recoveryGate;
         this.connectivity = connectivity;
         this.loads = loads;
         this.writeLoad = new WriteLoadMeter(runtime, replicas);
@@ -131,6 +135,9 @@ final class ShardLifecycle {
         if (!ramp.isFinished() && !isReplaying && !isHeldDown) {
             advanceRamp(elapsedNanos, viewLagNanos);
         }
+        if (!clientReadiness.isDone() && recoveryGate.pollGate(nowNanos, isReplaying) && isWarmEnoughForClients) {
+            clientReadiness.complete(null);
+        }
         NodePhase phase = getPhase(isReplaying);
         if (runtime.shardIndex() == 0) {
             compilerPriority.addSample(nowNanos, hasJobOrMove, isWarm && ramp.isFinished(), viewLagNanos + queueNanos);
@@ -181,9 +188,7 @@ final class ShardLifecycle {
         }
 
         isWarm |= ramp.isFinished();
-        if (ramp.acceptsClients() || !hasServingPeers) {
-            clientReadiness.complete(null);
-        }
+        isWarmEnoughForClients |= ramp.acceptsClients() || !hasServingPeers;
     }
 
     private boolean isServingPeer(long nodeId) {

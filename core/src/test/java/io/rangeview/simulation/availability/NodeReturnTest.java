@@ -120,6 +120,22 @@ final class NodeReturnTest {
     }
 
     @Test
+    void restartedClusterTakesClientsOnceAllNodesHaveReplayed() {
+        cluster.waitFor(CompletableFuture.allOf(
+                IntStream.range(0, 1_000).mapToObj(_ -> startWrite(peer, 1)).toArray(CompletableFuture<?>[]::new)));
+        cluster.getMachines().forEach(each -> each.getProcess().kill());
+        machine.start();
+        cluster.runFor(Duration.ofSeconds(5));
+        peer.start();
+        cluster.getMachine(1).start();
+        cluster.getMachine(1).getProcess().setWorkerDelayNanos(Duration.ofMillis(200).toNanos());
+
+        cluster.waitFor(cluster.call(machine, Node::awaitClientReadiness));
+
+        assertThat(cluster.getMachines()).extracting(this::getPhase).doesNotContain(NodePhase.REPLAYING);
+    }
+
+    @Test
     void tellsItsPeersThatItIsStopping() {
         cluster.waitFor(cluster.call(machine, Node::handOverLeadership));
 
