@@ -28,6 +28,12 @@ final class KernelThreads {
     private static final long SCHED_ATTR_BYTES = 48;
     private static final long SCHED_RUNTIME_OFFSET = 24;
 
+    /** Linked at their first use, which is only on Linux. */
+    private static final class PriorityFunctions {
+        static final MethodHandle GET_PRIORITY = OperatingSystem.findFunction("getpriority", JAVA_INT, JAVA_INT);
+        static final MethodHandle SET_PRIORITY = OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+    }
+
     private KernelThreads() {}
 
     static List<Integer> listThreadIds(String namePrefix) throws IOException {
@@ -51,12 +57,10 @@ final class KernelThreads {
 
     /** Sets the nice value of a thread relative to that of the process, and returns whether the kernel allowed that. */
     static boolean setNiceIncrement(int threadId, int increment) {
-        MethodHandle getPriority = OperatingSystem.findFunction("getpriority", JAVA_INT, JAVA_INT);
-        MethodHandle setPriority = OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
         int processId = (int) ProcessHandle.current().pid();
         try {
-            int processNiceValue = (int) getPriority.invokeExact(PRIO_PROCESS, processId);
-            return (int) setPriority.invokeExact(PRIO_PROCESS, threadId, processNiceValue + increment) == 0;
+            int processNiceValue = (int) PriorityFunctions.GET_PRIORITY.invokeExact(PRIO_PROCESS, processId);
+            return (int) PriorityFunctions.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, processNiceValue + increment) == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call setpriority", failure);
         }

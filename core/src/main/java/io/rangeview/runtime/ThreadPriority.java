@@ -33,11 +33,31 @@ public enum ThreadPriority {
         return niceIncrement;
     }
 
+    /**
+     * Runs {@code action}, which takes a lock that requests wait for, with at least the priority {@link #FOREGROUND}. A background thread
+     * would be preempted while it holds the lock. It keeps its priority without {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}.
+     */
+    public static void runInForeground(Runnable action) {
+        boolean isRaised = Thread.currentThread().getPriority() == Thread.MIN_PRIORITY
+                && OperatingSystem.isLinux()
+                && KernelThreads.setNiceIncrement(KernelThreads.CURRENT_THREAD_ID, FOREGROUND.niceIncrement);
+        try {
+            action.run();
+        } finally {
+            if (isRaised) {
+                KernelThreads.setNiceIncrement(KernelThreads.CURRENT_THREAD_ID, BACKGROUND.niceIncrement);
+            }
+        }
+    }
+
     /** Applies this priority to the calling thread and those that it starts. Only Linux has a nice value per thread. */
-    @SuppressWarnings("restricted")
+    @SuppressWarnings({"restricted", "ThreadPriorityCheck"})
     public void applyToCurrentThread() {
         if (!OperatingSystem.isLinux()) {
             return;
+        }
+        if (this == BACKGROUND) {
+            Thread.currentThread().setPriority(Thread.MIN_PRIORITY); // Marks the thread for runInForeground.
         }
         try {
             MethodHandle nice = OperatingSystem.findFunction("nice", ValueLayout.JAVA_INT);

@@ -3,6 +3,7 @@ package io.rangeview.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -16,6 +17,22 @@ import org.junit.jupiter.api.condition.OS;
         architectures = {"amd64", "aarch64"})
 class ThreadPriorityTest {
     private static final Path SCHEDULER_STATE = Path.of("/proc/thread-self/sched");
+
+    @Test
+    void raisesABackgroundThreadOnlyDuringAForegroundAction() throws Exception {
+        assumeTrue(ThreadGroupPriority.canRaisePriority() && readNiceValue() == 0);
+        FutureTask<Integer> raisedValue = new FutureTask<>(ThreadPriorityTest::readNiceValue);
+        FutureTask<Integer> restoredValue = new FutureTask<>(() -> {
+            ThreadPriority.BACKGROUND.applyToCurrentThread();
+            ThreadPriority.runInForeground(raisedValue);
+            return readNiceValue();
+        });
+
+        Thread.ofPlatform().start(restoredValue);
+
+        assertThat(restoredValue.get()).isEqualTo(ThreadPriority.BACKGROUND.getNiceIncrement());
+        assertThat(raisedValue.get()).isEqualTo(ThreadPriority.FOREGROUND.getNiceIncrement());
+    }
 
     @Test
     void setsAShortTimeSlice() throws Exception {
@@ -32,5 +49,11 @@ class ThreadPriorityTest {
         Thread.ofPlatform().start(state);
 
         assertThat(state.get()).containsPattern("se\\.slice +: +200000\n");
+    }
+
+    /** Reads field 19 of the thread's {@code stat} file, whose field 2 is its name in parentheses. */
+    private static int readNiceValue() throws IOException {
+        String fields = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(fields.substring(fields.lastIndexOf(')')).split(" ", -1)[17]);
     }
 }

@@ -192,6 +192,10 @@ final class BufferedStore implements Stores, AutoCloseable {
 
     /** Applies the writes that {@code planner} returns for the number of the flush that will make them durable. */
     void writeToBuffer(LongFunction<WriteSet> planner) {
+        ThreadPriority.runInForeground(() -> writeUnderMonitor(planner));
+    }
+
+    private void writeUnderMonitor(LongFunction<WriteSet> planner) {
         synchronized (monitor) {
             checkWritable();
             while (layers.active().getByteCount() >= bufferBytes) {
