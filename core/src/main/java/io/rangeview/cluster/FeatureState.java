@@ -48,11 +48,6 @@ public record FeatureState(int activeVersion, int targetVersion, List<Long> mark
             return "counters need feature version " + FeatureVersions.COUNTERS + ", and version " + activeVersion
                     + " is active. Upgrade all nodes, and then run 'rangeview upgrade --finalize'";
         }
-        if (activeVersion < FeatureVersions.READ_ONLY_TABLES
-                && schema.tables().stream().anyMatch(table -> table.options().containsKey("read_only"))) {
-            return "read_only needs feature version " + FeatureVersions.READ_ONLY_TABLES
-                    + ". Upgrade all nodes, and then run 'rangeview upgrade --finalize'";
-        }
         return null;
     }
 }

@@ -13,10 +13,7 @@ public record FeatureVersions(int oldest, int latest) implements Encodable {
     /** Release 0.4.0. It adds the type {@code counter} to the schema, and increments to writes. */
     public static final int COUNTERS = 6;
 
-    /** Adds the table option {@code read_only}. */
-    public static final int READ_ONLY_TABLES = 7;
-
-    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, READ_ONLY_TABLES);
+    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, COUNTERS);
 
     public static FeatureVersions readFrom(ByteReader reader) {
         return new FeatureVersions(reader.readVarInt(), reader.readVarInt());

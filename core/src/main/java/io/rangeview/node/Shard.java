@@ -205,9 +205,17 @@ final class Shard {
                 runtime.getNowNanos(),
                 transport,
                 loads,
-                () -> metadata.schema().getViews().stream().map(view -> gate.sampleStatus(view.id(), runtime.shardIndex())));
+                () -> metadata.schema().getViews().stream()
+                        .map(view -> gate.sampleStatus(view.id(), runtime.shardIndex())));
         this.lifecycle = new ShardLifecycle(
-                runtime, replayMonitor, recoveryGate, connectivity, loads, replicas, () -> isMoveTarget, environment.compiler());
+                runtime,
+                replayMonitor,
+                recoveryGate,
+                connectivity,
+                loads,
+                replicas,
+                () -> isMoveTarget,
+                environment.compiler());
         this.coordinator = createCoordinator(environment.viewStore(), viewReader, readThrottle, options);
 
         runtime.loop().scheduleRepeatedly(LoadDirectory.TICK_NANOS, () -> {

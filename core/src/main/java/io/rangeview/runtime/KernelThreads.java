@@ -31,7 +31,8 @@ final class KernelThreads {
     /** Linked at their first use, which is only on Linux. */
     private static final class PriorityFunctions {
         static final MethodHandle GET_PRIORITY = OperatingSystem.findFunction("getpriority", JAVA_INT, JAVA_INT);
-        static final MethodHandle SET_PRIORITY = OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+        static final MethodHandle SET_PRIORITY =
+                OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
     }
 
     private KernelThreads() {}
@@ -60,7 +61,9 @@ final class KernelThreads {
         int processId = (int) ProcessHandle.current().pid();
         try {
             int processNiceValue = (int) PriorityFunctions.GET_PRIORITY.invokeExact(PRIO_PROCESS, processId);
-            return (int) PriorityFunctions.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, processNiceValue + increment) == 0;
+            return (int) PriorityFunctions.SET_PRIORITY.invokeExact(
+                            PRIO_PROCESS, threadId, processNiceValue + increment)
+                    == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call setpriority", failure);
         }

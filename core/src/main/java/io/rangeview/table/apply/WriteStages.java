@@ -213,9 +213,6 @@ final class WriteStages {
         if (table == null || (!command.kind().isBatchPart() && write.schemaVersion() < table.getPlanVersion())) {
             throw RequestException.createStaleSchema(write.tableId());
         }
-        if ("true".equals(table.getTable().options().get("read_only"))) {
-            throw new RequestException(RequestException.Kind.INVALID, "the table has read_only = true");
-        }
         return table;
     }
 

@@ -16,12 +16,10 @@ public enum EntryFormat {
     FORMAT_4,
     FORMAT_5,
     /** Release 0.4.0. As format 5, with increments of counters. */
-    FORMAT_6,
-    /** As format 6, but a write to a read-only table is refused. */
-    FORMAT_7;
+    FORMAT_6;
 
     /** The latest format. A leader replaces it with that of the active feature version. */
-    public static final EntryFormat CURRENT = FORMAT_7;
+    public static final EntryFormat CURRENT = FORMAT_6;
 
     private static final int TAG_BIT_COUNT = 5;
 
@@ -33,7 +31,6 @@ public enum EntryFormat {
             case 1 -> FORMAT_4;
             case 2 -> FORMAT_5;
             case 3 -> FORMAT_6;
-            case 4 -> FORMAT_7;
             default -> throw new DecodingException("unknown entry format ordinal " + ordinal);
         };
     }
@@ -43,7 +40,6 @@ public enum EntryFormat {
         return switch (featureVersion) {
             case 5 -> FORMAT_5;
             case 6 -> FORMAT_6;
-            case 7 -> FORMAT_7;
             default -> throw new IllegalArgumentException("no entry format for featureVersion " + featureVersion);
         };
     }

@@ -128,7 +128,9 @@ final class NodeReturnTest {
         cluster.runFor(Duration.ofSeconds(5));
         peer.start();
         cluster.getMachine(1).start();
-        cluster.getMachine(1).getProcess().setWorkerDelayNanos(Duration.ofMillis(200).toNanos());
+        cluster.getMachine(1)
+                .getProcess()
+                .setWorkerDelayNanos(Duration.ofMillis(200).toNanos());
 
         cluster.waitFor(cluster.call(machine, Node::awaitClientReadiness));
 

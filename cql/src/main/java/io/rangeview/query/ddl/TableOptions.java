@@ -115,7 +115,6 @@ public final class TableOptions {
 
     private static Table applyOption(Table table, Property property) {
         return switch (property.name()) {
-            case "read_only" -> putOption(table, property.name(), String.valueOf(PropertyValues.getBoolean(property)));
             case CDC -> applyCdc(table, property);
             case ChangeStreams.RETENTION_OPTION -> {
                 checkBaseTable(table);
