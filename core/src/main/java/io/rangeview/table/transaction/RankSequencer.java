@@ -23,8 +23,12 @@ final class RankSequencer {
     /** Further transactions share one reservation, which bounds the load on those ranges by the number of nodes. */
     static final int MAX_RUNNING_RESERVATIONS = 2;
 
+    /** Each holds a permit of the coordinator until its timeout, so those of a stopped range would otherwise displace other writes. */
+    static final int MAX_UNANSWERED_REQUESTS_PER_RANGE = 16;
+
     private final TransactionSender sender;
     private final List<Integer> ranges;
+    private final int[] unansweredCountsByRange = new int[RANGE_COUNT];
     private int runningCount;
     private @Nullable Reservation nextReservation;
 
@@ -88,12 +92,32 @@ final class RankSequencer {
 
     private CompletableFuture<List<Vote>> collectMajority(TransactionId id, long minRank) {
         Majority majority = new Majority();
+        int skippedRange = findSkippedRange();
         for (int range : ranges) {
+            if (range == skippedRange) {
+                majority.addAnswer(null);
+                continue;
+            }
+            addUnansweredCount(range, 1);
             var _ = sender.sendRequest(range, new TransactionRequest.ReserveRank(id, minRank), 0)
-                    .whenComplete((result, failure) ->
-                            majority.addAnswer(failure == null ? Vote.fromResult(requireNonNull(result)) : null));
+                    .whenComplete((result, failure) -> {
+                        addUnansweredCount(range, -1);
+                        majority.addAnswer(failure == null ? Vote.fromResult(requireNonNull(result)) : null);
+                    });
         }
         return majority.result;
+    }
+
+    /** Returns the only range that has reached {@link #MAX_UNANSWERED_REQUESTS_PER_RANGE}, or -1. */
+    private synchronized int findSkippedRange() {
+        List<Integer> fullRanges = ranges.stream()
+                .filter(range -> unansweredCountsByRange[range] >= MAX_UNANSWERED_REQUESTS_PER_RANGE)
+                .toList();
+        return fullRanges.size() == 1 ? fullRanges.getFirst() : -1;
+    }
+
+    private synchronized void addUnansweredCount(int range, int count) {
+        unansweredCountsByRange[range] += count;
     }
 
     private final class Majority {

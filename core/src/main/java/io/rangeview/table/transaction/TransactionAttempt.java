@@ -50,7 +50,7 @@ final class TransactionAttempt {
     /** The parts that may have an intent, and have not been sent an abort. This object's monitor guards it and the later fields. */
     private final Map<Integer, Integer> rangesByLockedPart = new TreeMap<>();
 
-    private final Map<Integer, Long> ranksByPart = new TreeMap<>();
+    private final Map<Integer, Long> preparedRanksByPart = new TreeMap<>();
     private final Map<Integer, Contention> contentionsByPart = new TreeMap<>();
     private final SortedMap<Integer, ConditionResult> failuresByPart = new TreeMap<>();
     private Vote mergedVote = Vote.create(new Position(0, 0), null, Contention.NONE);
@@ -147,7 +147,7 @@ final class TransactionAttempt {
 
     private synchronized boolean needsConfirmation(int partIndex) {
         return parts.get(partIndex).conditions() != null
-                || requireNonNull(ranksByPart.get(partIndex)) < mergedVote.rank();
+                || requireNonNull(preparedRanksByPart.get(partIndex)) < mergedVote.rank();
     }
 
     /** Fails, once all requests that it has sent are answered, unless every part of {@code partIndexes} votes. */
@@ -186,7 +186,8 @@ final class TransactionAttempt {
             recordFailure(RequestException.createAbortedBatch());
         } else {
             rangesByLockedPart.put(partIndex, ranges.get(partIndex));
-            ranksByPart.put(partIndex, vote.rank());
+            // An await votes for a higher rank without storing it, so that part still needs a confirmation (T2).
+            preparedRanksByPart.putIfAbsent(partIndex, vote.rank());
             contentionsByPart.put(partIndex, vote.contention());
             mergeVote(vote);
             resultBytes += vote.currentRows() == null ? 0 : vote.currentRows().rows().length;

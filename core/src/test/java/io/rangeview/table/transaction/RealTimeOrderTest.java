@@ -111,6 +111,21 @@ final class RealTimeOrderTest {
     }
 
     @Test
+    void stoppedRangeHoldsABoundedNumberOfReservations() {
+        RankSequencer sequencer = new RankSequencer(ranges, new RangeLayout(4));
+        for (int stoppedRange = 0; stoppedRange < 3; stoppedRange++) {
+            for (int count = 0; count < 200; count++) {
+                var vote = sequencer.reserveRank(new TransactionId(1, count, 0, 0), 1);
+                ranges.deliverAll(isInRange(stoppedRange).negate());
+                assertThat(vote).isCompleted();
+            }
+
+            assertThat(ranges.messages).hasSize(RankSequencer.MAX_UNANSWERED_REQUESTS_PER_RANGE);
+            ranges.deliverAll();
+        }
+    }
+
+    @Test
     void reservedRankExceedsAnEarlierOneFromAnotherMajority() {
         TransactionId id = new TransactionId(1, 0, 0, 0);
         ranges.sendRequest(0, new ReserveRank(id, 1000), 0);

@@ -96,6 +96,21 @@ final class TransactionOrderTest {
     }
 
     @Test
+    void batchThatItsAwaitRaisesAboveItsClientsLaterOneStaysBeforeIt() {
+        ranges.coordinatorOffsetMicros = 20_000;
+        startBatch(createTimestamp(OTHER_CLIENT, 0), "optimistic", 0, 3);
+        ranges.coordinatorOffsetMicros = 0;
+        startBatch(createTimestamp(CLIENT, 0), "raised", 0, 1);
+        startBatch(createTimestamp(CLIENT, 0), "later", 0, 2);
+        startBatch(createTimestamp(OTHER_CLIENT, 0), "other", 0, 1);
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.deliverAll(isOfAttempt(1).and(isInRange(0)).negate());
+        ranges.deliverAll();
+
+        assertThat(readDepots()).containsExactly("other", "other");
+    }
+
+    @Test
     void overtakenBatchTakesEffectAfterAConditionThatHasNotSeenIt() {
         startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         ranges.write(setDepot(0, createTimestamp(CLIENT, 1), "later"));
@@ -150,18 +165,40 @@ final class TransactionOrderTest {
     @CsvSource({"3, 2", "5, 1", "4, 2", "5, 5"})
     void anyInterleavingEndsAsASerialOrderThatKeepsEachClientsOrder(int batchCount, int clientCount) {
         List<Integer> failedSeeds = IntStream.range(0, SEED_COUNT)
-                .filter(seed -> !isInterleavingSerial(new Random(seed), batchCount, clientCount))
+                .filter(seed -> !isInterleavingSerial(new Random(seed), batchCount, clientCount, 0))
                 .boxed()
                 .toList();
 
         assertThat(failedSeeds).isEmpty();
     }
 
-    private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount) {
+    @Test
+    @ExpectedFailure(message = "but was: [850]")
+    void anyInterleavingIsSerialWithSkewedCoordinators() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(seed -> !isInterleavingSerial(new Random(seed), 5, 2, 20_000)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[depot after both batches]")
+    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOne() {
+        startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 1, 3);
+        ranges.deliverAll();
+        ranges.coordinatorOffsetMicros = -20_000;
+        startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+        startBatch(createTimestamp(CLIENT, 0), "later", 0, 2);
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(1, STOP, DEPOT)).as("depot after both batches").isEqualTo("overtaken");
+    }
+
+    private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
         ScriptedRanges cluster = new ScriptedRanges();
         List<Batch> batches = new ArrayList<>();
         List<CompletableFuture<ConditionalBatchResult>> results = new ArrayList<>();
         while (batches.size() < batchCount || !cluster.messages.isEmpty()) {
+            cluster.coordinatorOffsetMicros = maxOffsetMicros == 0 ? 0 : random.nextLong(-maxOffsetMicros, maxOffsetMicros);
             if (batches.size() < batchCount && (cluster.messages.isEmpty() || random.nextInt(3) == 0)) {
                 long client = 1L + (clientCount == batchCount ? batches.size() : random.nextInt(clientCount));
                 // Each client's clock has another offset.
