@@ -53,10 +53,6 @@ public final class RestorePlan {
         this(Schema.EMPTY.withContent(List.of(removal.keyspace()), removal.tables()), options);
     }
 
-    List<Table> listSourceTables() {
-        return sourceTables;
-    }
-
     /** Returns the schema that the restore would leave. */
     public Schema checkConflicts(Schema schema) {
         return publishTables(stageTables(schema, 0), 0);

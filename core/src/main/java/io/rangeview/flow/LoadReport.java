@@ -8,9 +8,4 @@ import io.rangeview.codec.protobuf.ProtobufMessage;
  * @param viewLagNanos how far the shard's view replicas are behind
  * @param leadershipPercent the share of the ranges whose leadership may be transferred to the shard
  */
-public record LoadReport(long viewLagNanos, NodePhase phase, int leadershipPercent) implements ProtobufMessage {
-    /** Returns the report of a shard in full service. */
-    public static LoadReport ofViewLag(long viewLagNanos) {
-        return new LoadReport(viewLagNanos, NodePhase.SERVING, 100);
-    }
-}
+public record LoadReport(long viewLagNanos, NodePhase phase, int leadershipPercent) implements ProtobufMessage {}

@@ -29,10 +29,6 @@ public record FileList(long storeId, SortedMap<String, Long> sizesByName) implem
         return new FileList(storeId, remaining);
     }
 
-    public long sumBytes() {
-        return sizesByName.values().stream().mapToLong(Long::longValue).sum();
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(storeId).writeVarLong(sizesByName.size());

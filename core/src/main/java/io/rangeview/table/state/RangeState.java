@@ -29,6 +29,7 @@ import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.entry.SchemaCache;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.migration.batchstate.BatchDecisions;
 import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;
@@ -434,7 +435,10 @@ public final class RangeState {
             attemptMarks.addMark(changes.attemptMark());
         }
         if (changes.batchDecision() != null) {
-            batchDecisions.addDecision(changes.batchDecision(), pendingWork);
+            batchDecisions.addDecision(
+                    changes.batchDecision(),
+                    pendingWork.getBatchCount(),
+                    index -> pendingWork.findBatch(index) != null);
         }
         for (RowChange change : changes.rowChanges()) {
             int tableId = RowKeys.getTableId(change.rowKey());

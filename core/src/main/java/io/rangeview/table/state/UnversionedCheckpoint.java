@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.replication.Memberships;
+import io.rangeview.table.migration.batchstate.BatchDecisions;
 import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;

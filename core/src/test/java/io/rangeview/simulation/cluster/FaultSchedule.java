@@ -6,6 +6,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
@@ -164,7 +165,10 @@ final class FaultSchedule {
                 (random.nextInt(3) == 0 ? cluster.getMachines() : List.of(machine)).forEach(this::fillDisk);
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
-                reportViewLag(process, LoadReport.ofViewLag(random.nextLong(1000, 4000) * MILLISECOND), isActive);
+                reportViewLag(
+                        process,
+                        new LoadReport(random.nextLong(1000, 4000) * MILLISECOND, NodePhase.SERVING, 100),
+                        isActive);
                 undoLater("reports of view lag to " + machine, () -> isActive.set(false));
             }
         }

@@ -6,6 +6,7 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
@@ -277,7 +278,7 @@ final class LocalAdmissionTest {
 
     /** Makes {@code machine} believe that the two other nodes lag so far that it must refuse every write. */
     private void reportViewLagTo(Machine machine) {
-        LoadReport report = LoadReport.ofViewLag(Duration.ofSeconds(5).toNanos());
+        LoadReport report = new LoadReport(Duration.ofSeconds(5).toNanos(), NodePhase.SERVING, 100);
         for (Machine peer : cluster.getMachines()) {
             if (peer != machine) {
                 machine.getProcess()

@@ -82,7 +82,9 @@ final class FileCopyTest {
         long totalBytes;
         try (RangeCheckpoint checkpoint = openCheckpoint();
                 IncomingFiles files = target.getRange(RANGE).openIncomingFiles()) {
-            totalBytes = checkpoint.listFiles().sumBytes();
+            totalBytes = checkpoint.listFiles().sizesByName().values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
             copyFiles(checkpoint, files, totalBytes - 1000);
             target.copyDirectory(root.resolve("crashed"));
         }

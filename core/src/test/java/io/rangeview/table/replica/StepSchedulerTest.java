@@ -8,6 +8,7 @@ import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
@@ -31,7 +32,8 @@ final class StepSchedulerTest {
         List<RangePlacement> ranges = List.of(new RangePlacement(1, 0, List.of(runtime.nodeId()), List.of(), null));
         runtime.loop()
                 .scheduleRepeatedly(
-                        LoadDirectory.TICK_NANOS, () -> loads.publishReport(LoadReport.ofViewLag(lagNanos), ranges));
+                        LoadDirectory.TICK_NANOS,
+                        () -> loads.publishReport(new LoadReport(lagNanos, NodePhase.SERVING, 100), ranges));
         var budget = new MaintenanceBudget(new MaintenanceBucket(runtime.clock()), runtime, process.getRaftLog());
         var scheduler = new StepScheduler(runtime.loop(), budget, MaintenancePriority.REBUILD, loads);
         StepScheduler.Step step = completion -> {

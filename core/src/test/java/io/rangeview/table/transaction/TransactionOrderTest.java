@@ -190,7 +190,9 @@ final class TransactionOrderTest {
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        assertThat(ranges.readValue(1, STOP, DEPOT)).as("depot after both batches").isEqualTo("overtaken");
+        assertThat(ranges.readValue(1, STOP, DEPOT))
+                .as("depot after both batches")
+                .isEqualTo("overtaken");
     }
 
     private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
@@ -198,7 +200,8 @@ final class TransactionOrderTest {
         List<Batch> batches = new ArrayList<>();
         List<CompletableFuture<ConditionalBatchResult>> results = new ArrayList<>();
         while (batches.size() < batchCount || !cluster.messages.isEmpty()) {
-            cluster.coordinatorOffsetMicros = maxOffsetMicros == 0 ? 0 : random.nextLong(-maxOffsetMicros, maxOffsetMicros);
+            cluster.coordinatorOffsetMicros =
+                    maxOffsetMicros == 0 ? 0 : random.nextLong(-maxOffsetMicros, maxOffsetMicros);
             if (batches.size() < batchCount && (cluster.messages.isEmpty() || random.nextInt(3) == 0)) {
                 long client = 1L + (clientCount == batchCount ? batches.size() : random.nextInt(clientCount));
                 // Each client's clock has another offset.

@@ -66,7 +66,8 @@ public final class BatchLogApplier {
 
     /** It is idempotent, so the caller does not record its outcome. */
     public WriteOutcome abortBatch(Command.AbortBatch command) {
-        boolean isPending = state.getBatchDecisions().isPending(command.batchId(), state.getPendingWork());
+        boolean isPending = state.getBatchDecisions()
+                .isPending(command.batchId(), index -> state.getPendingWork().findBatch(index) != null);
         batchDecision = isPending ? null : new BatchDecision(command.batchId(), BatchDecision.ABORTED);
         return new WriteOutcome(command.id(), null, isPending ? new ReadResult(0, new byte[0], null, List.of()) : null);
     }

@@ -1,15 +1,15 @@
-package io.rangeview.table.state;
+package io.rangeview.table.migration.batchstate;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
-import io.rangeview.table.migration.batchstate.BatchDecision;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.LongPredicate;
 
 /** The ids of the batches that a range is delivering, and of the latest that it has aborted. It is replicated state. */
 public final class BatchDecisions implements Encodable {
@@ -25,14 +25,14 @@ public final class BatchDecisions implements Encodable {
         return abortedBatchIds.contains(batchId);
     }
 
-    public boolean isPending(long batchId, PendingWork pendingWork) {
+    public boolean isPending(long batchId, LongPredicate isPendingLogIndex) {
         Long logIndex = logIndexesByBatchId.get(batchId);
-        return logIndex != null && pendingWork.findBatch(logIndex) != null;
+        return logIndex != null && isPendingLogIndex.test(logIndex);
     }
 
-    void addDecision(BatchDecision decision, PendingWork pendingWork) {
-        if (logIndexesByBatchId.size() > 2 * pendingWork.getBatchCount()) {
-            logIndexesByBatchId.values().removeIf(logIndex -> pendingWork.findBatch(logIndex) == null);
+    public void addDecision(BatchDecision decision, int pendingCount, LongPredicate isPendingLogIndex) {
+        if (logIndexesByBatchId.size() > 2 * pendingCount) {
+            logIndexesByBatchId.values().removeIf(logIndex -> !isPendingLogIndex.test(logIndex));
         }
         putDecision(decision);
     }
@@ -45,7 +45,7 @@ public final class BatchDecisions implements Encodable {
         writer.writeList(decisions, BatchDecision::writeTo);
     }
 
-    void readDecisions(ByteReader reader) {
+    public void readDecisions(ByteReader reader) {
         reader.readList(BatchDecision::readFrom).forEach(this::putDecision);
     }
 
