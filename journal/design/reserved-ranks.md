@@ -19,3 +19,15 @@ One of 1,500 random interleavings in `RealTimeOrderTest` showed that. The test's
 
 **The costs.** A contended batch is `Unavailable` while two of the three ranges have no majority. A fallback to waiting would be unsafe, because others have already relied on the batch to take a higher rank.
 A batch behind a stalled one on the same row is now aborted, where it used to commit and time out.
+
+## Faults that a later reading found
+
+**An await's vote was taken for a stored rank.** If the reserved rank equalled it, the part got no confirmation, and so never reported that a later batch of its client now preceded it.
+That needs a coordinator whose clock is behind the partition's ranks. `TransactionOrderTest` had no skew between coordinators, and `RealTimeOrderTest` checks no values.
+
+**A stopped range kept one request of every reservation** until its timeout, each with a permit of the coordinator. A range is now skipped once it alone has 16.
+
+**Open: an overtaken batch is backdated by clocks.** It loses to whatever has a later time than the write that overtook it, and skew can give an earlier, acknowledged write such a time.
+With five batches of two clients and coordinators that differ by up to 20 ms either way, 15 of about 5,800 random interleavings had no serial order. With 1 ms, 4 of the first 1,630 had none.
+A vote two stamp ticks above the partition's applied writes left 2 failures in the first 5,212 seeds, where there had been 14. In both, the batch went before the provisional time of a part that was not yet confirmed.
+Waiting for that part's final time was not tried. Across partitions, an earlier and a later write of another client differ only in their times, so a full remedy must refuse the batch or order all writes without clocks.
