@@ -69,6 +69,7 @@ describes today's.
 - [Reading base rows beyond memory](design/base-reads.md)
 - [Resident base rows](design/resident-rows.md)
 - [Memory for the caches of a `1g` node](design/cache-memory.md)
+- [Point reads, and rows that stay resident](design/point-reads-and-residency.md)
 - [The CQL parser and its cost](design/cql-parser.md)
 - [Matching Cassandra's write semantics](design/cassandra-compatibility.md)
 - [SELECT clauses, schema changes and the wire path](design/select-and-wire.md)
