@@ -113,6 +113,7 @@ public final class BatchApplier {
                 break;
             }
         }
+        state.getRecentWrites().discardDecodedWrites();
         AppliedPosition position = state.getPosition();
         ChangeLogRecord record = new ChangeLogRecord(
                 firstIndex,

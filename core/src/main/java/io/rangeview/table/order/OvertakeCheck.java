@@ -382,22 +382,28 @@ public final class OvertakeCheck {
                 mayBeDuplicate |= later.timestampMicros() == ownMicros;
             }
         }
-        List<RowAccess> laterRows =
-                laterWrites.stream().flatMap(later -> later.rows().stream()).toList();
-        RecentWrite merged = bounds == null
-                ? incoming.withEffect(micros, false, mapRows(row -> row.narrowRemoval(laterRows)))
-                : incoming;
+        RecentWrite merged = bounds == null ? null : incoming;
         boolean hasLaterCondition = bounds != null && evictedWrites.getLastConditionMicros() >= micros;
         List<RecentWrite> otherWrites =
                 bounds == null ? laterWrites : state.getRecentWrites().listWrites(incoming.partitionHash());
         for (RecentWrite other : otherWrites) {
-            hasLaterCondition |= other.proposalMicros() >= micros && other.mayBeInvalidatedBy(merged);
+            if (other.proposalMicros() >= micros && other.hasConditions()) {
+                merged = merged == null ? narrowRemovals(micros) : merged;
+                hasLaterCondition |= other.mayBeInvalidatedBy(merged);
+            }
         }
         LaterListEdits listEdits = LaterListEdits.collectEdits(
                 incoming, otherWrites, bounds == null ? 0 : evictedWrites.getLastListEditMicros());
         Overtake found = new Overtake(
                 micros, hasHigherTimestamp, mayBeDuplicate, hasLaterCondition, bounds != null, listEdits, List.of());
         return ranks == null ? found : ranks.adjustOvertake(found);
+    }
+
+    /** Returns the write as of {@code proposalMicros}. It removes no row in which one of its values survives the later writes. */
+    private RecentWrite narrowRemovals(long proposalMicros) {
+        List<RowAccess> laterRows =
+                laterWrites.stream().flatMap(later -> later.rows().stream()).toList();
+        return incoming.withEffect(proposalMicros, false, mapRows(row -> row.narrowRemoval(laterRows)));
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,9 @@ final class RecentWriteQueue implements Encodable {
     /** The write at {@link #firstAddress}, once it is decoded. */
     private @Nullable RecentWrite firstWrite;
 
+    /** The results of {@link #decodeWrite}. Concurrent writes to one row all search the same few writes. */
+    private @Nullable Long2ObjectHashMap<RecentWrite> decodedWritesByAddress;
+
     RecentWriteQueue() {
         Arrays.fill(lastAddressByBucket, NO_ADDRESS);
     }
@@ -75,7 +79,7 @@ final class RecentWriteQueue implements Encodable {
     /** Requires a write. */
     RecentWrite getFirst() {
         if (firstWrite == null) {
-            firstWrite = decodeWrite(firstAddress);
+            firstWrite = readWrite(firstAddress);
         }
         return firstWrite;
     }
@@ -136,7 +140,24 @@ final class RecentWriteQueue implements Encodable {
         return getInt(address, VALUE_HASH_OFFSET);
     }
 
+    /** Retains the result until {@link #discardDecodedWrites}. */
     RecentWrite decodeWrite(long address) {
+        if (decodedWritesByAddress == null) {
+            decodedWritesByAddress = new Long2ObjectHashMap<>();
+        }
+        RecentWrite write = decodedWritesByAddress.get(address);
+        if (write == null) {
+            write = readWrite(address);
+            decodedWritesByAddress.put(address, write);
+        }
+        return write;
+    }
+
+    void discardDecodedWrites() {
+        decodedWritesByAddress = null;
+    }
+
+    private RecentWrite readWrite(long address) {
         return RecentWrite.readFrom(
                 new ByteReader(buffer.getArray(), toIndex(address) + HEADER_BYTES, getSize(address) - HEADER_BYTES));
     }

@@ -122,6 +122,11 @@ public final class RecentWrites implements Encodable {
                 .toList();
     }
 
+    /** Frees the objects that searches have decoded, so that they do not outlive a batch of entries. It changes no result. */
+    public void discardDecodedWrites() {
+        queue.discardDecodedWrites();
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         evictedWrites.writeTo(writer);

@@ -40,6 +40,18 @@ class RecentWriteQueueTest {
         }
     }
 
+    @Test
+    void retainsDecodedWriteUntilItIsDiscarded() {
+        queue.addLast(createWrite(100));
+        long address = queue.getFirstAddress();
+        RecentWrite write = queue.decodeWrite(address);
+        assertThat(queue.decodeWrite(address)).isSameAs(write);
+
+        queue.discardDecodedWrites();
+
+        assertThat(queue.decodeWrite(address)).isEqualTo(write).isNotSameAs(write);
+    }
+
     private void checkSearch(long writerId, long minMicros, long partitionHash) {
         List<RecentWrite> expectedSuffix = expectedWrites.stream()
                 .dropWhile(write -> write.writerId() != writerId || write.timestampMicros() < minMicros)
