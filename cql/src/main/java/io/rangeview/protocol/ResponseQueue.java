@@ -2,11 +2,12 @@ package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.SegmentCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.rangeview.protocol.codec.SegmentWriter;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class ResponseQueue {
     private final InFlightUsage usage;
     private final Runnable sendListener;
     private final Runnable flushTask = this::flush;
-    private final Queue<ByteBuf> backlog = new ArrayDeque<>();
+    private final Deque<ByteBuf> backlog = new ArrayDeque<>();
     private @Nullable ByteBuf openBuffer;
     private @Nullable SegmentWriter segmentWriter;
 
@@ -159,10 +160,14 @@ final class ResponseQueue {
     }
 
     private void submitSlice() {
+        SegmentWriter writer = handshakeBytes == 0 && backlog.element().isReadable() ? segmentWriter : null;
+        if (writer != null && writer.needsMoreBytes(backlog.element())) {
+            joinFirstFrame(writer);
+        }
         ByteBuf head = backlog.element();
         int startIndex = head.readerIndex();
-        ByteBuf slice = segmentWriter != null && handshakeBytes == 0 && head.isReadable()
-                ? segmentWriter.encodeNextSegment(head)
+        ByteBuf slice = writer != null
+                ? writer.encodeNextSegment(head)
                 : head.readRetainedSlice(Math.min(head.readableBytes(), MAX_SLICE_BYTES));
         int byteCount = head.readerIndex() - startIndex;
         handshakeBytes = Math.max(handshakeBytes - byteCount, 0);
@@ -180,6 +185,15 @@ final class ResponseQueue {
                 channel.close();
             }
         });
+    }
+
+    /** Replaces the buffers of the backlog's first frame with one, without a copy. */
+    private void joinFirstFrame(SegmentWriter writer) {
+        CompositeByteBuf frames = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+        do {
+            frames.addComponent(true, backlog.remove());
+        } while (writer.needsMoreBytes(frames));
+        backlog.addFirst(frames);
     }
 
     private void closeIfRequestedAndSent() {

@@ -130,7 +130,9 @@ public final class ByteBufCodec implements PrimitiveCodec<ByteBuf> {
 
     @Override
     public void updateCrc(ByteBuf source, CRC32 crc) {
-        crc.update(source.nioBuffer());
+        for (ByteBuffer component : source.nioBuffers()) {
+            crc.update(component);
+        }
     }
 
     @Override

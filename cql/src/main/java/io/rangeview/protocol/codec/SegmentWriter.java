@@ -24,13 +24,24 @@ public final class SegmentWriter {
         this.allocator = allocator;
     }
 
+    /**
+     * Returns whether {@code frames} ends within its first frame, and that would fit one segment. The Java driver decodes a
+     * frame of several segments from a composite buffer, which is slower for every value.
+     */
+    public boolean needsMoreBytes(ByteBuf frames) {
+        if (remainingFrameBytes > 0) {
+            return false;
+        }
+        int frameLength = getFrameLength(frames, 0);
+        return frames.readableBytes() < frameLength && frameLength <= Segment.MAX_PAYLOAD_LENGTH;
+    }
+
     /** Reads some bytes of {@code frames}, which must not end within a frame header, and returns their segment. */
     public ByteBuf encodeNextSegment(ByteBuf frames) {
         int maxLength = Math.min(frames.readableBytes(), Segment.MAX_PAYLOAD_LENGTH);
         int length = 0;
         while (remainingFrameBytes == 0 && length < maxLength) {
-            int frameLength =
-                    FrameHeader.BYTES + frames.getInt(frames.readerIndex() + length + FrameHeader.BODY_LENGTH_OFFSET);
+            int frameLength = getFrameLength(frames, length);
             if (frameLength > maxLength - length) {
                 remainingFrameBytes = length == 0 ? frameLength : 0;
                 break;
@@ -50,5 +61,9 @@ public final class SegmentWriter {
         }
         parts.clear();
         return segment;
+    }
+
+    private static int getFrameLength(ByteBuf frames, int frameOffset) {
+        return FrameHeader.BYTES + frames.getInt(frames.readerIndex() + frameOffset + FrameHeader.BODY_LENGTH_OFFSET);
     }
 }
