@@ -21,6 +21,9 @@ public record Position(long rank, long timeMicros, long overtakeMicros, boolean 
     /** An overtaken transaction takes an earlier time, which shortens its TTLs by at most this. */
     public static final long MAX_BACKDATING_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+    /** The resolution of the time in a stamp. */
+    public static final long STAMP_TICK_MICROS = 64;
+
     public Position(long rank, long timeMicros) {
         this(rank, timeMicros, NOT_OVERTAKEN, false);
     }

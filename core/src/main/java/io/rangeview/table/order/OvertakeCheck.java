@@ -272,6 +272,12 @@ public final class OvertakeCheck {
         boolean followsLaterTime = earlierWrites.stream()
                 .anyMatch(other -> other.proposalMicros() > position.timeMicros() && other.mayConflictWith(incoming));
         long minMicros = followsLaterTime ? state.getLeaderTimeMicros() : 0;
+        // A batch that this part overtakes goes one tick before it, and must still follow the earlier writes.
+        for (RecentWrite other : earlierWrites) {
+            if (other.proposalMicros() < state.getLeaderTimeMicros() + ClusterClock.TOLERANCE_MICROS) {
+                minMicros = Math.max(minMicros, other.proposalMicros() + 2 * Position.STAMP_TICK_MICROS);
+            }
+        }
         return new Vote(
                         Math.max(position.rank(), minMicros),
                         Math.max(position.timeMicros(), minMicros),

@@ -32,9 +32,6 @@ final class TransactionAttempt {
     /** No other node can release the locks of the other parts while the home range does not answer. */
     static final long HOME_VOTE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
-    /** The resolution of the time in a stamp. */
-    static final long STAMP_TICK_MICROS = 64;
-
     private static final int MAX_RESULT_BYTES = 16 << 20;
 
     /** A blocked transaction keeps its own locks, so it waits no longer than an abandoned one would. */
@@ -269,7 +266,7 @@ final class TransactionAttempt {
                     vote.overtakeMicros() != Position.NOT_OVERTAKEN);
         }
         long timeMicros = Math.clamp(
-                vote.overtakeMicros() - STAMP_TICK_MICROS,
+                vote.overtakeMicros() - Position.STAMP_TICK_MICROS,
                 vote.timeMicros() - Position.MAX_BACKDATING_MICROS,
                 vote.timeMicros());
         return new Position(vote.rank(), timeMicros, vote.overtakeMicros(), false);

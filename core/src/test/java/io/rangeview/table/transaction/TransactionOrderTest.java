@@ -173,7 +173,28 @@ final class TransactionOrderTest {
     }
 
     @Test
-    @ExpectedFailure(message = "but was: [850]")
+    void overtakenBatchReplacesWhatPrecededItsClientsLaterOneInTheSamePartition() {
+        ranges.coordinatorOffsetMicros = 20_000;
+        startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 0, 3);
+        ranges.deliverAll();
+        ranges.coordinatorOffsetMicros = 0;
+        startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+        WriteTimestamp timestamp = createTimestamp(CLIENT, 0);
+        ranges.startTransaction(createWrite(0, timestamp, update(STOP, NOTE, "later")), setDepot(2, timestamp, "later"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(readDepots()).containsExactly("overtaken", "overtaken");
+    }
+
+    /** The seed backdates a batch to the provisional time of an unconfirmed part. */
+    @Test
+    @ExpectedFailure(message = "[whether a serial order exists]")
+    void batchThatAnUnconfirmedOneOvertakesKeepsASerialOrder() {
+        assertThat(isInterleavingSerial(new Random(5074), 5, 2, 20_000)).as("whether a serial order exists").isTrue();
+    }
+
+    @Test
     void anyInterleavingIsSerialWithSkewedCoordinators() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(seed -> !isInterleavingSerial(new Random(seed), 5, 2, 20_000)))
                 .isEmpty();
