@@ -180,7 +180,8 @@ final class TransactionOrderTest {
         ranges.coordinatorOffsetMicros = 0;
         startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         WriteTimestamp timestamp = createTimestamp(CLIENT, 0);
-        ranges.startTransaction(createWrite(0, timestamp, update(STOP, NOTE, "later")), setDepot(2, timestamp, "later"));
+        ranges.startTransaction(
+                createWrite(0, timestamp, update(STOP, NOTE, "later")), setDepot(2, timestamp, "later"));
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
@@ -191,7 +192,9 @@ final class TransactionOrderTest {
     @Test
     @ExpectedFailure(message = "[whether a serial order exists]")
     void batchThatAnUnconfirmedOneOvertakesKeepsASerialOrder() {
-        assertThat(isInterleavingSerial(new Random(5074), 5, 2, 20_000)).as("whether a serial order exists").isTrue();
+        assertThat(isInterleavingSerial(new Random(5074), 5, 2, 20_000))
+                .as("whether a serial order exists")
+                .isTrue();
     }
 
     @Test
