@@ -31,3 +31,12 @@ That needs a coordinator whose clock is behind the partition's ranks. `Transacti
 With five batches of two clients and coordinators that differ by up to 20 ms either way, 15 of about 5,800 random interleavings had no serial order. With 1 ms, 4 of the first 1,630 had none.
 A vote two stamp ticks above the partition's applied writes left 2 failures in the first 5,212 seeds, where there had been 14. In both, the batch went before the provisional time of a part that was not yet confirmed.
 Waiting for that part's final time was not tried. Across partitions, an earlier and a later write of another client differ only in their times, so a full remedy must refuse the batch or order all writes without clocks.
+
+That vote is kept. Three further prototypes ran 6,000 seeds each with 20 ms of skew, and none was kept:
+
+| Prototype | Seeds without a serial order | Seeds with a refused batch |
+| --- | --- | --- |
+| None | 2 | 0 |
+| Every part votes for its leader's time. The test's leaders share one clock, which real ones do not | 3 | 0 |
+| The batch takes effect at its rank if another client has written its cells since the overtake | 112 | 0 |
+| It is refused in that case | 1 | 269 |
