@@ -76,3 +76,25 @@ The consumer and `wc` had two cores of their own:
 
 So that change saves CPU time, but does not raise the rate of a long stream, and the target of 200,000 is still missed. On the short stream, compilation took 43% of the command's CPU time.
 The guess that a long stream would therefore reach the target was wrong. With only the C1 compiler, the short stream took 5.9 and 8.8 s instead of 4.4 to 5.2.
+
+### With cores of their own
+
+`scripts/benchmark-changes` on 32 AMD EPYC cores: three `2g` nodes with 16 ranges on six cores, and the consumer with `wc` on two more. Four clusters ran at once and shared the disk, which was a mistake for everything that waits for it.
+
+| `projected`, 100,000 rows, closed loop, 15 s each, in adjacent pairs | Server CPU, µs for each write |
+| --- | --- |
+| `cdc = false` | 159, 180, 144, 146 |
+| `cdc = true` | 161, 194, 161, 158: +7% of the means, and +12% in the worst pair |
+
+In a profile of the command, compilation took 40%, formatting 28% and the driver's decoding 12%. Formatting now takes field names by index, and writes literals and timestamps without temporary objects.
+
+| `changes --from-start` of `small`, start included | Before | After |
+| --- | --- | --- |
+| 1.24 and 1.28 million changes, two clusters side by side: changes/s | 217,000; 196,000; 169,000 | 214,000; 252,000; 221,000 |
+| The same: CPU time, s | 9.8, 11.2, 12.7 | 10.3, 8.9, 10.0 |
+| 879,000 changes, alternately, on three busy cores with the nodes: seconds | 6.2, 6.1, 6.1 | 5.5, 5.2, 5.2 |
+
+So the change gains about 13%, and the rest of the earlier miss came from the busy machine. Less inlining, a larger young generation and no on-stack replacement gained nothing.
+
+**Delivery in that run missed the target.** At 1,500 writes/s on three cores, p99 was 1,058, 374 and 161 ms. The time counts from the leader's clock, so it includes the commit, and write p99 itself was 610 ms in the last of these runs.
+The other three clusters saturated the disk at the time, which is the likely cause.

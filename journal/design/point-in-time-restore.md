@@ -103,6 +103,24 @@ The guess was that pacing or round trips limit an idle restore. Neither variant 
 Reading and replaying took 12% of the CPU time. The rest stores each row three times: apply 19%, flushes and the row cache 15%, the event loop 13% and garbage collection 21%.
 So the time follows the table's size, and only rows that bypass the logs would shorten it.
 
+Two changes followed, each judged by its share of a profile of all nodes (879,000 writes, three busy cores, 24 to 29 s of CPU time for one restore):
+
+| Change | Its CPU time before, and after | Verdict |
+| --- | --- | --- |
+| Apply finds an entry's rows absent with one seek, not one read each | 4.6 s, 2.1 s | Kept |
+| The sorter buffers in a hash map and sorts once, not in a tree | 1.9 s, 2.0 s | Not kept |
+
+`scripts/benchmark-changes restore --key-distribution uniform` then ran on 32 AMD EPYC cores, while three other clusters loaded the same disk. The times include about 1 s for the command's start.
+
+| 60 s of writes | Writes | Seconds | Times as fast |
+| --- | --- | --- | --- |
+| Six cores, without the seek | 1,327,000 | 7.4, 6.2, 15.9 | 3.8 to 9.6 |
+| Six cores | 1,378,000 | 8.1, 6.0, 11.4 | 5.2 to 10.0 |
+| Two cores, shared with the writer | 414,000 | 12.9, 8.1, 7.1 | 4.7 to 8.5 |
+
+The seek's gain is below that noise, and **small rows still miss the target**. Untried: keeping the sorted runs of the verification for the load (about 9% of the CPU time), keeping restored rows out of the row cache (7%),
+and starting the maintenance budget at a high rate on a node without clients.
+
 ## Checks
 
 After that fix, 24 seeds of `--workload archive` from seed 200 passed, with 63 restored times. `chaos --archive` passed six rounds, with an emptied disk, an old disk and a restart of all nodes.
