@@ -28,6 +28,7 @@ describes today's.
 - [Two clocks that differ](design/uncertain-time.md)
 - [Restoring a dense node under load](design/dense-restore.md)
 - [Range stores for base data](design/range-stores.md)
+- [The six tests of a dense node's restore](design/restore-tests.md)
 - [The change stream](design/change-stream.md)
 - [One view store, or one for each span](design/view-stores.md)
 - [Restoring view replicas from a peer](design/peer-copy.md)

@@ -66,6 +66,8 @@ Runs with 32,000,000 small rows and with one range of 2,000,000 large ones reach
 
 ## The six tests of the hour
 
+[Later runs](restore-tests.md) supersede these, and the conclusion above about a connection.
+
 | Test | Result |
 | --- | --- |
 | A range of 14 GB copies as fast as one of 1.4 GB | Not run at that size. On four shared cores, one of 2.4 GB took 6.2 to 6.6 CPU s a GB, and one of 0.2 GB 16 to 19 |
