@@ -49,6 +49,7 @@ describes today's.
 - [Restarts of a view read](design/read-restarts.md)
 - [One snapshot for each page of a view partition](design/page-snapshots.md)
 - [View reads fail on saturated nodes](design/view-reads-under-saturation.md)
+- [Holding writes in front of saturated event loops](design/dispatch-window.md)
 
 ### Writes and CQL
 

@@ -62,4 +62,4 @@ compiler, at twice the rate and with pages of 5,000 rows, showed less: write p99
 
 - Queues of unequal age can still cause those challenges, the sooner the fewer ranges the cluster has. Default retry policies answer them; cqlsh does not.
 - A node sees only its own clients. A load of low priority through a node without other clients is slowed only by its window and by view lag.
-- `SERIAL` reads succeed in `SaturatedNodeTest` beside a load within its window, and still fail beside single writes of the Java driver at normal priority.
+- `SERIAL` reads succeed in `SaturatedNodeTest` beside a load within its window, and beside other writes only with the later [dispatch window](dispatch-window.md).

@@ -48,6 +48,24 @@ With one node in each of three sites, no added latency and 3,500 writes/s (43% o
 In the second run, one node opened its CQL port before any peer had connected, because a range without a leader delayed that for only 2 s. It then replayed its log under the load of all clients. A range with a long log
 now waits for up to 10 s. The third run does not tell its three differences apart. Between 10 and 20 s it acknowledged under a tenth of the writes, which is the next thing to examine.
 
+### The first node got all clients
+
+In its first 25 s, a node spent 7 to 8 CPU seconds in the compilers and 4 to 5 in the workers, which replay the log. The first node to finish got all clients, while its peers still replayed and no view could be read.
+A node now waits for both, at most as long as its own replay took and 10 s (`RecoveryGate`).
+
+Six nodes and the client had six cores of an otherwise idle machine, at 7,300 to 8,400 writes/s. Each figure is one run's last failed request, in seconds after the start. The host took CPU time from those marked *.
+
+| | With the AOT cache | Without |
+| --- | --- | --- |
+| The [dispatch window](dispatch-window.md) | 33 | 28 |
+| **And the gate** | 25, 23 | 46*, 39 |
+| And limits of 32 requests at first | 26 | 35* |
+| The gate, and no traps | 40* | 35* |
+| The gate, and later profiling (`Tier3DelayOn=1`, `Tier3DelayOff=0`, `Tier2InvokeNotifyFreqLog=16`, `Tier2BackedgeNotifyFreqLog=19`) | | 34* |
+
+**So the limit holds only with the cache,** and without it these few runs cannot rule out that the gate does harm. The nodes were ready after 9 to 20 s, probably depending on the time since their last flush.
+On four busy cores, nodes without the optimizing compiler were ready in half the time, but never acknowledged over 58% of the load.
+
 ## The AOT cache
 
 [Footprint](footprint.md#start) had compared only start times. A cache that is trained under load also has method profiles. Writes/s of a new cluster in a closed loop, for each 5 s:
@@ -142,7 +160,23 @@ A lower priority for the compiler [had been the wrong guess](maintenance-bursts.
 A backup's files had 3 MiB, which is a humongous allocation in a heap with regions of 4 MiB. A node of `1g` then had five collections a second, instead of one. The files now have 1.75 MiB.
 
 With all these changes, the run of this section's first table has a p99 of 62, 29, 59, 98, 24 and 116 ms, and no failed request. [Operations](../../docs/operations.md#planned-events) has the current figures.
-Raft messages and proofs still have no general priority over admitted work.
+[The dispatch window](dispatch-window.md) keeps admitted writes from delaying Raft messages and proofs.
+
+### A background thread held the buffer's monitor
+
+During an addition and a removal on nodes with one core, clients' applies waited 14 s in total for the monitor of `BufferedStore`. Snapshots were written under it at nice 12. Such a thread now has the
+workers' priority while it writes. **No run shows a gain.** Write p99 in ms on an otherwise idle machine, with two cores a node and about 6,300 writes/s, one run each:
+
+| | None | Build | Repair | Backup | Restore | Add | Remove |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, on fe93e818 | 12 | 42 | | | 64 | 12 | 34 |
+| **After, on c35fa1fa** | 9 | 46 | 22 | 26 | 61 | 33 | 54 |
+| Also with `-XX:NewSize=200m` | 8 | 39 | 31 | 38 | 59 | 21 | 28 |
+
+A restore of a backup copies each large cell several times. Nodes with one core then had up to four collections a second, of 15 to 35 ms each. The larger young generation did not help the
+restore, and one run does not justify it for moves. Fewer copies of restored cells are the next thing to try.
+
+Dropping to the minimum rate after one probe of over 50 ms was not kept. Its only run, on a host that had become a quarter slower, had a longer restore and a higher p99.
 
 ### Two stalls around a handover
 

@@ -1,7 +1,7 @@
 # View reads fail on saturated nodes
 
 **Found by** benchmark and fault runs, and reproduced in `SaturatedNodeTest`, whose slow simulated core need not have the same causes as a
-real machine. **Partly fixed:** its three cases of view reads are still expected to fail.
+real machine. Its three cases of view reads pass only with the later [dispatch window](dispatch-window.md).
 
 Traces of those cases showed two mistakes, which are fixed.
 
