@@ -39,6 +39,7 @@ describes today's.
 - [One stream and one proof for each pair of shards](design/feed-streams.md)
 - [Catch-up under saturation](design/catch-up.md)
 - [A stopped range is not overload](design/stopped-range-lag.md)
+- [A late source is not view lag](design/late-sources.md)
 - [Range-scoped repair](design/range-scoped-repair.md)
 - [Buckets for hot view partitions](design/buckets.md)
 - [Indexes as hidden views](design/indexes.md)

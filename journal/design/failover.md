@@ -102,3 +102,9 @@ of 8 cores ran twice before the change and then twice after it, so the runs were
 
 Open: neither the probe nor the node logs recorded the message of the `Invalid` error. The probe pipelines writes to random rows through all nodes, so
 it was probably an overtaken write that the [write order](../../docs/cql.md#write-order) refused. The change shortens such delays, but does not prevent that refusal.
+
+## On busy cores
+
+The drill once failed two of six rounds, with 612 and 101,072 failed requests after the return, while compilers shared its cores. It offers half of a peak that it measures once, so it becomes an overload when other work takes half of the CPU time.
+On 16 cores of its own, six rounds passed at 27,370 writes/s. On 8 cores at 17,441 writes/s, we started 16 busy loops for 60 s at the first kill. Both rounds then failed likewise, with 122,987 and 70,804 failed requests after the return.
+The workload's writes took up to 33 s, and those of the probes at most 1.3 s, so most of that queue was in the client. No answer was wrong.

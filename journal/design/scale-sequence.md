@@ -46,8 +46,8 @@ The expected miss is by design. With witnesses, the ranges that lose two replica
 
 | Symptom | Evidence | Change |
 | --- | --- | --- |
-| Nearly all view reads were refused for 20 s of the rack's restart | The 42 sessions had three contact points, one of them in that rack. One of the other two logged 15,000 slow requests, with `SELECT * FROM system.peers_v2` as the sampled statement and up to 17 s each. Its event loop was full, its peers saw it silent, and its ranges had two of five voters. The driver reads all peers after a node's `NEW_NODE` or `UP` event, and each read encoded 12,288 tokens | `NodeRowCache`. **Not measured.** Each answer still has about 300 KB |
-| 358,000 writes were refused as the restore began, and 231,000 soon after the crashes | Each time, the nodes of one or two machines were 2 to 3 s behind, and declared themselves slow only seconds later. The median node's oldest proof reached 4.2 and 5.5 s, while sampled moves showed within about a second. So `ViewLagMeter` reported lag nearly everywhere, and coordinators refused writes at about 100 requests in flight | None |
+| Nearly all view reads were refused for 20 s of the rack's restart | The 42 sessions had three contact points, one of them in that rack. One of the other two logged 15,000 slow requests, with `SELECT * FROM system.peers_v2` as the sampled statement and up to 17 s each. Its event loop was full, its peers saw it silent, and its ranges had two of five voters. The driver reads all peers after a node's `NEW_NODE` or `UP` event, and each read encoded 12,288 tokens | `NodeRowCache`. With 297 members and 4,096 ranges, a warm event loop takes 1.0 to 1.3 ms for a read instead of 3.9 to 4.7, in three alternating runs. The restart was not repeated. Each answer still has about 300 KB |
+| 358,000 writes were refused as the restore began, and 231,000 soon after the crashes | Each time, the nodes of one or two machines were 2 to 3 s behind, and declared themselves slow only seconds later. The median node's oldest proof reached 4.2 and 5.5 s, while sampled moves showed within about a second. So `ViewLagMeter` reported lag nearly everywhere, and coordinators refused writes at about 100 requests in flight | [Later](late-sources.md) |
 | 1.4 million writes were refused in the rack's restart, most of them after its reads had recovered | Not analysed. The rack's cold nodes were then catching up and taking leaderships | None |
 | The second copies of nine ranges took 13 to 20 s | They were one copyset, so one survivor checked and sent all of them | None. Copysets make this case rarer and longer; see the projection in the manual |
 | The repair's last 36 units of 36,864 took 90 s | Not analysed. The rack's restart overlapped most of that | None |

@@ -81,12 +81,27 @@ The wait costs the third copy of the views for as long as it lasts. So it ends a
 sources, and failed its test: after a restart, remote nodes often connect before local ones.
 
 **The preferred site's return refused writes in both halves,** 15 to 19 s after it, as the first leaderships went back. In those seconds the host took 2.2 of one survivor's 8 cores, and in the second run 3.3 and 4.3 of two.
-Whether the transfers contribute is not known.
+Whether the transfers contribute is not known. A slow survivor [suffices in the simulation](late-sources.md).
 
 Two more observations. The preferred site's restarted nodes had served no client when they got all 75,000 writes/s at once, and refused about 76,000 writes in the warm-up. And 2.2 GB of live rows took 5 to 6 GB of a disk,
 with a change log of up to 2 GB and 1 GB of Raft log, so 8 GB was too little.
 
 With the change, `scripts/test-sites` met all its targets once, at 2,000 writes/s on one core a node. It was not repeated at 4,500, where the busy machine had refused 31,318 writes before the loss and 2,128 in the return.
+
+## A loaded write from the preferred site
+
+It took 39 to 48 ms at a round trip of 30 ms. Most of that excess was a lack of CPU time, since it goes away with a second core and does not then grow with the rate. These are single runs of three nodes, with the load in site2 and the probe in site1.
+
+| Nodes | Writes/s | Median write, ms: idle, loaded | Longest write in the loss, ms | Failed in the loss, in the return |
+| --- | --- | --- | --- | --- |
+| Two cores, both compilers | 4,500 | 33.0, 34.9 | 1,452 | 349, 0 |
+| The same, cut off | 14,866, closed loop | 32.5, 35.1 | 1,067 | 0, 0 |
+| One core, first tier only | 4,500, above the next row's peak | 34.3, 41.6 | | 158,652 in all |
+| The same, cut off | 4,332, closed loop | 34.9, 45.3 | 1,433 | 5, 17 |
+
+The remaining 2 ms fit the batching of syncs (up to 2 ms) and of event loop turns (up to 0.5 ms each); they were not measured apart. The Python probe and proxies are part of every figure.
+Three later runs were stopped before their reports. Their loads failed 1 request at 4,500 writes/s, none on nine nodes, and 3,389 with a cut at 8,300, in unknown phases.
+The drill's last phase, with the whole load in site1, has one result: **65 ms** at 2,000 writes/s, on four cores that other work saturated, where an idle write took 38. We did not check whether site1 still led then. That run's loss and return failed no request.
 
 ## Wrong guesses
 
