@@ -76,7 +76,7 @@ final class PageRoutingTest {
         int coordinatorIndex = (chosenIndex + 1) % NODE_COUNT;
         long initialBytes = getViewReadBytes(coordinatorIndex);
 
-        IntStream.range(0, 20)
+        IntStream.range(0, 48)
                 .mapToObj(_ -> cluster.call(
                         cluster.getMachine(coordinatorIndex),
                         node -> node.getDatabase().read(createPageRequest(1, ROW_COUNT))))
