@@ -45,3 +45,35 @@ On three overloaded nodes their mean was 15 and 19 ms, against 17.
 
 All six nodes with the smaller buffers, 128 MiB more and a view cache of 220 MiB had 97% of view hits, and peaks of 43,600 and 38,000 writes/s. At 36,000 they took 295 µs, and write p99 was 157 ms.
 **So memory alone does not reach the target.** A view cache that borrows spare memory is not built: `1g` has none left, and shrinking would evict every interval with one block in the released part.
+
+## Result
+
+**No higher rate within the limits is established.** Commit d1e413dc, which also has other changes to admission and the request path, had one run on six nodes, without a final check. No answer was wrong.
+In its 449 s it waited 896 s for the host's CPUs; the runs above waited 2 to 3 s. So a regression is neither shown nor excluded.
+
+| Offered writes/s, for 60 s | Acknowledged | Write p99, ms | Errors | CPU | Row hits | Cached rows, MiB | Largest heap, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24,000 | 23,192 | 718 | 52,772 | 468 | 80% | 186 | 388 |
+| 28,000 | 21,074 | 956 | 433,666 | 520 | 77% | 147 | 424 |
+| 32,000 | 11,495 | 1,837 | 1,203,351 | 844 | 74% | 125 | 432 |
+| Then the peak, for 15 s | 13,859 | 256 | 0 | 672 | 79% | 140 | 332 |
+
+It shows a feedback that remains: overload expands the heap, the row cache returns that memory, and each write gets more expensive.
+Admission could refuse earlier while the heap's growth would evict rows. That is not built.
+
+## The remaining budget
+
+Six nodes at a peak of 36,400 writes/s, with only the point reads. The profile attributes less than the threads' own counters, which give 321 µs.
+
+| Stage | µs |
+| --- | --- |
+| Event loop | 62 |
+| Base rows from table files | 34 |
+| Apply | 32 |
+| Flushes, with the updates of both caches | 32 |
+| Pages from table files | 27 |
+| Compactions | 23 |
+| Garbage collection | 15 |
+| Blob collection | 10 |
+| Other point reads; the log; write buffers | 9 each |
+| Row cache lookups | 7 |
