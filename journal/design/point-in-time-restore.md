@@ -123,8 +123,8 @@ and starting the maintenance budget at a high rate on a node without clients.
 
 ## Checks
 
-After that fix, 24 seeds of `--workload archive` from seed 200 passed, with 63 restored times. `chaos --archive` passed six rounds, with an emptied disk, an old disk and a restart of all nodes.
+100 seeds of `--workload archive` from seed 200 passed, with 261 restored times. `chaos --archive` passed six rounds, with an emptied disk, an old disk and a restart of all nodes.
 
-`chaos --seed 35 --archive --change-stream --rows 5000 --rate 200 --ranges 32` passed all 20 faults on six nodes. It rebuilt the table from 195,412 changes, and restored four random times.
+`chaos --seed 35 --archive --change-stream --rows 5000 --rate 200 --ranges 32` passed all 20 faults on six nodes. It rebuilt the table from 212,393 changes, and restored four random times.
 An earlier run had failed in the check itself: it drew the moment between a view's drop and its creation, and expected the view. Such a time is no longer drawn.
 150 seeds of `--workload stream` from seed 100 passed.
