@@ -51,6 +51,7 @@ Both runs from 87d542d8 to e20acb4c passed. Six nodes and the client shared four
 | Write p99 of those minutes, ms | 165 to 301 | 170 to 272 |
 
 The cold nodes were overloaded before the first one stopped. In the second run those failures began 45 s before that stop, and ended 5 s after it.
+A cold cluster of 406f219d, before the [dispatch window](dispatch-window.md), failed 1,029 requests under that load too, and one of 87d542d8 none, in one run each beside another cluster.
 
 ### The installation steps
 
