@@ -13,7 +13,10 @@ public record FeatureVersions(int oldest, int latest) implements Encodable {
     /** Release 0.4.0. It adds the type {@code counter} to the schema, and increments to writes. */
     public static final int COUNTERS = 6;
 
-    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, COUNTERS);
+    /** Release 0.5.0. It corrects rules of apply, and adds the messages and records that those rules need. */
+    public static final int CORRECTED_APPLY = 7;
+
+    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, CORRECTED_APPLY);
 
     public static FeatureVersions readFrom(ByteReader reader) {
         return new FeatureVersions(reader.readVarInt(), reader.readVarInt());

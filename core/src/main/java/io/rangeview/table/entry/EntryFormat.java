@@ -16,10 +16,12 @@ public enum EntryFormat {
     FORMAT_4,
     FORMAT_5,
     /** Release 0.4.0. As format 5, with increments of counters. */
-    FORMAT_6;
+    FORMAT_6,
+    /** Release 0.5.0. */
+    FORMAT_7;
 
     /** The latest format. A leader replaces it with that of the active feature version. */
-    public static final EntryFormat CURRENT = FORMAT_6;
+    public static final EntryFormat CURRENT = FORMAT_7;
 
     private static final int TAG_BIT_COUNT = 5;
 
@@ -31,6 +33,7 @@ public enum EntryFormat {
             case 1 -> FORMAT_4;
             case 2 -> FORMAT_5;
             case 3 -> FORMAT_6;
+            case 4 -> FORMAT_7;
             default -> throw new DecodingException("unknown entry format ordinal " + ordinal);
         };
     }
@@ -40,6 +43,7 @@ public enum EntryFormat {
         return switch (featureVersion) {
             case 5 -> FORMAT_5;
             case 6 -> FORMAT_6;
+            case 7 -> FORMAT_7;
             default -> throw new IllegalArgumentException("no entry format for featureVersion " + featureVersion);
         };
     }
