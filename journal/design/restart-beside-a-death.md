@@ -43,3 +43,5 @@ Dropping exclusion altogether would end that last wait, but then every reboot be
 
 `RaftSimulationTest` modelled the proof and both waivers first, with old disks and reboots. Without the comparison of the disk's version, both tests with an old copy in
 `RestartBesideDeathTest` acknowledge a write on a log that lacks an earlier one.
+
+The proof and the waiver after an announced stop were [removed in 0.5.0](../bugs/membership/disk-proof-accepts-old-disk.md), because they lost writes.

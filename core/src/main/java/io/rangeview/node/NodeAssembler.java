@@ -98,7 +98,8 @@ final class NodeAssembler implements ViewReplicaControl {
         ShardRuntime runtime = environment.shards().getFirst();
         runtime.loop().execute(() -> {
             Transport transport = createTransport(0);
-            RaftHost raftHost = new RaftHost(runtime, transport, environment.raftLog(), environment.diskTrust());
+            RaftHost raftHost =
+                    new RaftHost(runtime, transport, environment.raftLog(), environment.isDiskNeverRestored());
             ReplicatedMetadataService metadataService = new ReplicatedMetadataService(
                     runtime,
                     transport,
@@ -154,7 +155,8 @@ final class NodeAssembler implements ViewReplicaControl {
         ShardRuntime runtime = environment.shards().get(shards.size());
         runtime.loop().execute(() -> {
             Transport transport = createTransport(runtime.shardIndex());
-            RaftHost nextRaftHost = new RaftHost(runtime, transport, environment.raftLog(), environment.diskTrust());
+            RaftHost nextRaftHost =
+                    new RaftHost(runtime, transport, environment.raftLog(), environment.isDiskNeverRestored());
             metadataService.maintainPeerAddresses(runtime.loop(), transport);
             addShard(runtime, transport, nextRaftHost, metadataService);
         });

@@ -2,7 +2,6 @@ package io.rangeview.node;
 
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.MetadataOptions;
-import io.rangeview.replication.DiskTrust;
 import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
@@ -28,7 +27,7 @@ public record NodeEnvironment(
         List<ShardRuntime> shards,
         List<Transport> transports,
         RaftLog raftLog,
-        DiskTrust diskTrust,
+        boolean isDiskNeverRestored,
         Stores baseStore,
         Store viewStore,
         DiskReservations disk,

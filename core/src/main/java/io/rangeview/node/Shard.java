@@ -342,11 +342,10 @@ final class Shard {
         return digestClient;
     }
 
-    /** Tells the peers to take this shard's work, and to expect a restart. */
+    /** Tells the peers to take this shard's work. */
     void announceStop() {
         lifecycle.startStopping();
         publishLoad();
-        raftHost.announceStop();
     }
 
     ShardLifecycle getLifecycle() {

@@ -1,7 +1,6 @@
 package io.rangeview.replication;
 
 import io.rangeview.raft.RaftOptions;
-import io.rangeview.replication.audit.DiskProof;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -12,7 +11,6 @@ record HostContext(
         NodeAvailability availability,
         RaftOptions options,
         Supplier<DiskEvidence> diskEvidence,
-        DiskProof diskProof,
         boolean isDiskNeverRestored,
         Outbox outbox,
         TurnScheduler scheduler,

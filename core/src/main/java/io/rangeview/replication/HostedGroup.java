@@ -86,15 +86,13 @@ final class HostedGroup implements RaftGroup {
         node.setDiskStallDetector(host.availability()::isDiskStalled);
         node.setReadBarrier(this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
-        node.setReturnDetector(
-                nodeId -> host.isDiskNeverRestored() || host.availability().isRestarting(nodeId));
+        node.setReturnDetector(_ -> host.isDiskNeverRestored());
         // A new epoch has term 0. A state machine that is behind the log's base may have an outdated membership.
-        if ((host.diskProof().isVerified(groupId) || host.isDiskNeverRestored())
+        if (host.isDiskNeverRestored()
                 && state.hardState().term() > 0
                 && applied.index() >= state.base().index()) {
             node.markDiskCurrent();
         }
-        host.diskProof().setVerified(groupId, node.isVerified());
         quorumWait.verifySoleVoter(node);
         appliedIndex = applied.index();
         durableIndex = applied.index();
@@ -302,9 +300,6 @@ final class HostedGroup implements RaftGroup {
         boolean hasExpiredReads = reads.handleTick();
         boolean isUnverified = !node.isVerified();
         quorumWait.handleTick(node);
-        if (node.isDurablyVerified()) {
-            host.diskProof().setVerified(groupId, true);
-        }
         if (isFlushRequired || hasExpiredReads || isUnverified) {
             scheduleFlush();
         }
@@ -318,6 +313,10 @@ final class HostedGroup implements RaftGroup {
             node.handleDisconnection(nodeId);
         }
         scheduleFlush();
+    }
+
+    void handlePeerStart(long nodeId) {
+        quorumWait.handlePeerStart(nodeId, node);
     }
 
     void confirmDisks() {

@@ -1,7 +1,6 @@
 package io.rangeview.replication;
 
 import io.rangeview.transport.Transport;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -10,15 +9,12 @@ import org.agrona.collections.LongHashSet;
  * the shard's event loop calls it.
  */
 public final class NodeAvailability {
-    /** Longer than a restart of the process, as for an upgrade. Until then, a reboot of another voter waits for the stopped one. */
-    static final long RESTART_TIMEOUT_TICKS = TimeUnit.MINUTES.toNanos(2) / RaftHost.TICK_NANOS;
-
     private final Transport transport;
     private final int exclusionTicks;
     private final LongHashSet stalledNodeIds = new LongHashSet();
     private final LongHashSet reachablePeerIds = new LongHashSet();
     private final Long2LongHashMap disconnectionTicksByNodeId = new Long2LongHashMap(-1);
-    private final Long2LongHashMap stopTicksByNodeId = new Long2LongHashMap(-1);
+    private final Long2LongHashMap incarnationsByNodeId = new Long2LongHashMap(0);
     /** Stops while no peer is reachable: after a start or an isolation, the peers connect at different times. */
     private long connectedTickCount;
 
@@ -47,18 +43,9 @@ public final class NodeAvailability {
         return transport.isReachable(nodeId);
     }
 
-    /** Returns whether the node has recently announced that it stops, and has not started again. */
-    boolean isRestarting(long nodeId) {
-        return stopTicksByNodeId.containsKey(nodeId)
-                && connectedTickCount - stopTicksByNodeId.get(nodeId) < RESTART_TIMEOUT_TICKS;
-    }
-
-    void recordStopState(long nodeId, boolean isStopping) {
-        if (isStopping) {
-            stopTicksByNodeId.put(nodeId, connectedTickCount);
-        } else {
-            stopTicksByNodeId.remove(nodeId);
-        }
+    /** Returns whether {@code incarnation} differs from the recorded one. */
+    boolean recordIncarnation(long nodeId, long incarnation) {
+        return incarnationsByNodeId.put(nodeId, incarnation) != incarnation;
     }
 
     /** Returns whether {@code isStalled} differs from the recorded state. */

@@ -51,7 +51,6 @@ final class Outbox {
     private final CoalescedTask deferredSender;
     private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
     private final List<Batch> pendingBatches = new ArrayList<>();
-    private boolean isStopping;
 
     Outbox(Transport transport, DiskAudit audit, DiskStallDetector stallDetector) {
         this.transport = transport;
@@ -59,12 +58,6 @@ final class Outbox {
         this.stallDetector = stallDetector;
         this.deferredSender = new CoalescedTask(
                 transport::runBeforeDeferredWrites, () -> sendPendingBatches(batch -> !batch.isUrgent));
-    }
-
-    /** Tells every reachable peer in this turn, and the others with their next batch, that this node is about to stop. */
-    void announceStop() {
-        isStopping = true;
-        transport.getReachablePeers().forEach(this::addHeader);
     }
 
     /** Sends the peer a batch in this turn, even if it has no message. */
@@ -132,7 +125,7 @@ final class Outbox {
     }
 
     private void writeBatch(Batch batch, ByteWriter out) {
-        audit.createHeader(batch.peerId, stallDetector.isStalled(), isStopping).writeTo(out);
+        audit.createHeader(batch.peerId, stallDetector.isStalled()).writeTo(out);
         for (GroupMessage groupMessage : batch.messages) {
             out.writeVarLong(groupMessage.groupId() + GROUP_TAG_OFFSET).writeVarLong(groupMessage.epoch());
             MessageCodec.writeMessage(groupMessage.message(), out);

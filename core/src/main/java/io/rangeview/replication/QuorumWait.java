@@ -28,7 +28,7 @@ final class QuorumWait {
     private final NodeAvailability availability;
     private final Supplier<DiskEvidence> evidence;
 
-    /** The voters that an operator has excused. Each stays until it is reachable or the log has excluded it. */
+    /** The voters that an operator has excused. Each stays until it is reachable, the log has excluded it, or another member starts. */
     private final LongHashSet excusedNodeIds = new LongHashSet();
 
     private List<Long> reportedNodeIds = List.of();
@@ -62,6 +62,13 @@ final class QuorumWait {
 
     void handleConnection(long nodeId) {
         excusedNodeIds.remove(nodeId);
+    }
+
+    /** The operator has confirmed only the disks of the processes that ran at that time. */
+    void handlePeerStart(long nodeId, RaftNode node) {
+        if (node.getMembership().isMember(nodeId)) {
+            excusedNodeIds.clear();
+        }
     }
 
     void verifySoleVoter(RaftNode node) {

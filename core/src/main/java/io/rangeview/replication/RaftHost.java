@@ -64,14 +64,19 @@ public final class RaftHost {
     private long tickNumber;
     private DiskEvidence diskEvidence = DiskEvidence.NONE;
 
-    /** Starts the timer and handles {@link Channel#RAFT}. */
-    public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog, DiskTrust trust) {
+    /**
+     * Starts the timer and handles {@link Channel#RAFT}.
+     *
+     * @param isDiskNeverRestored whether the operator has stated that the node never starts from an old copy of its disk. Nothing on the
+     *     machine can prove that, because a snapshot may include its memory and clock. See journal/design/restart-beside-a-death.md
+     */
+    public RaftHost(ShardRuntime runtime, Transport transport, RaftLog raftLog, boolean isDiskNeverRestored) {
         RaftOptions options = RaftOptions.DEFAULT;
         this.runtime = runtime;
         this.transport = transport;
         this.raftLog = raftLog;
         keys = new NodeValueKeys(runtime.shardIndex());
-        audit = new DiskAudit(runtime, raftLog, trust.getShardMemory(runtime.shardIndex()));
+        audit = new DiskAudit(runtime, raftLog);
         stallDetector = new DiskStallDetector(raftLog);
         availability = new NodeAvailability(transport, options.getExclusionTicks());
         outbox = new Outbox(transport, audit, stallDetector);
@@ -82,8 +87,7 @@ public final class RaftHost {
                 availability,
                 options,
                 () -> diskEvidence,
-                audit.getProof(),
-                trust.isNeverRestored(),
+                isDiskNeverRestored,
                 outbox,
                 scheduler,
                 entryBudget,
@@ -135,7 +139,6 @@ public final class RaftHost {
      */
     public void removeGroup(int groupId) {
         closeGroup(groupId);
-        audit.getProof().setVerified(groupId, false);
         new GroupLog(raftLog, keys, groupId).discardEntries();
         raftLog.requestSync(runtime.loop(), audit::handleSync);
     }
@@ -150,19 +153,13 @@ public final class RaftHost {
     }
 
     /**
-     * Lets the open groups continue without the voters that are unavailable now. Committed entries can be lost if a
+     * Lets the open groups continue without the voters that are unavailable now, until a member starts again. Committed entries can be lost if a
      * reachable voter runs on an old copy of its disk.
      */
     public void confirmDisks() {
         for (HostedGroup group : groups.values()) {
             group.confirmDisks();
         }
-    }
-
-    /** Lets the peers expect a restart, so that this node can replace another voter as soon as it returns. */
-    public void announceStop() {
-        outbox.announceStop();
-        scheduler.requestTurn();
     }
 
     public List<QuorumStatus> listQuorumStatuses() {
@@ -237,7 +234,9 @@ public final class RaftHost {
         BatchHeader header = BatchHeader.readFrom(reader);
         boolean isAccepted = audit.handleHeader(senderId, header);
         recordDiskState(senderId, header.isDiskStalled());
-        availability.recordStopState(senderId, header.isStopping());
+        if (availability.recordIncarnation(senderId, header.current().incarnation())) {
+            groups.values().forEach(group -> group.handlePeerStart(senderId));
+        }
         if (!isAccepted || header.isReplyRequested()) {
             outbox.addHeader(senderId);
             scheduler.requestTurn();
@@ -299,7 +298,6 @@ public final class RaftHost {
     private void handleTick() {
         tickNumber++;
         availability.handleTick();
-        audit.getProof().handleTick();
         if (stallDetector.handleTick()) {
             announceDiskState();
         }

@@ -3,7 +3,6 @@ package io.rangeview.cluster;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.raft.AppliedPosition;
-import io.rangeview.replication.DiskTrust;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.simulation.SimulatedProcess;
@@ -35,11 +34,7 @@ final class SimulatedMember {
         this.process = process;
         this.storedStates = storedStates;
         for (ShardRuntime shard : process.getShards()) {
-            raftHosts.add(new RaftHost(
-                    shard,
-                    process.getTransport(shard.shardIndex()),
-                    process.getRaftLog(),
-                    DiskTrust.createEmpty(shard.shardCount())));
+            raftHosts.add(new RaftHost(shard, process.getTransport(shard.shardIndex()), process.getRaftLog(), false));
         }
         service = new ReplicatedMetadataService(
                 process.getShard(0),

@@ -8,6 +8,7 @@ import io.rangeview.replication.audit.StartHistory;
 import io.rangeview.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +161,25 @@ class OldDiskTest {
         first.process.cutPower();
         third.process.cutPower();
         third.start();
+        assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
+    }
+
+    /** The second node keeps its confirmation, because it does not reach the third when that returns. */
+    @Test
+    void confirmationDoesNotCoverALaterRestoreOfAConfirmedNode() {
+        third.process.kill();
+        cluster.runForMillis(100);
+        second.getHost(0).confirmDisks();
+        third.start();
+        cluster.network.partition(Set.of(second.address), Set.of(third.address));
+        cluster.waitUntilVerified(0);
+        cluster.network.isolate(second.address);
+        TestNode.Backup backup = first.createBackup();
+        cluster.commitCommands(0, 20);
+        third.process.kill();
+        restartFromBackup(first, backup);
+        cluster.network.healPartitions();
+
         assertThat(cluster.tryCommit(0, REFUSAL_DURATION)).isFalse();
     }
 

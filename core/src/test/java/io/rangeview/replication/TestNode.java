@@ -56,11 +56,7 @@ public final class TestNode {
         for (int shardIndex = 0; shardIndex < cluster.shardCount; shardIndex++) {
             process.getTransport(shardIndex).setPeerAddresses(cluster.listAddresses());
             ShardRuntime runtime = withOldDiskHandler(process.getShard(shardIndex));
-            hosts.add(new RaftHost(
-                    runtime,
-                    process.getTransport(shardIndex),
-                    process.getRaftLog(),
-                    DiskTrust.createEmpty(cluster.shardCount)));
+            hosts.add(new RaftHost(runtime, process.getTransport(shardIndex), process.getRaftLog(), false));
             hosts.getLast().setDiskEvidence(new ReportedDisks());
         }
         new TreeMap<>(durablePositions).forEach((groupId, position) -> openGroup(groupId, 0, position));

@@ -48,7 +48,6 @@ public final class SimulatedProcess {
     private boolean isAlive = true;
     private boolean isPaused;
     private long workerDelayNanos;
-    private boolean hasLostPower;
 
     public SimulatedProcess(SimulatedNetwork network, InetSocketAddress address, SimulatedDisk disk, int shardCount) {
         this(network, address, disk, shardCount, SMALL_LOG_OPTIONS);
@@ -97,7 +96,6 @@ public final class SimulatedProcess {
 
     /** Ends the process silently, and drops or tears the unsynced part of its log too. */
     public void cutPower() {
-        hasLostPower = true;
         stop();
         disk.cutPower();
     }
@@ -123,10 +121,6 @@ public final class SimulatedProcess {
     /** Passes a {@link CorruptionException} from a task to {@code handler}, instead of ending the simulation. */
     public void setCorruptionHandler(Consumer<CorruptionException> handler) {
         corruptionHandler = handler;
-    }
-
-    public boolean hasLostPower() {
-        return hasLostPower;
     }
 
     public boolean isAlive() {

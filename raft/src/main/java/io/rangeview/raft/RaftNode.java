@@ -165,7 +165,7 @@ public final class RaftNode {
     }
 
     /** Returns whether this replica is verified, and would still be if it restarted on the same disk. */
-    public boolean isDurablyVerified() {
+    boolean isDurablyVerified() {
         return replica.isVerified() && replica.isHardStateDurable();
     }
 
@@ -174,7 +174,7 @@ public final class RaftNode {
         return replica.hasCaughtUp();
     }
 
-    /** Declares, before the first input, that the replica was {@linkplain #isDurablyVerified verified} on this disk, and that has lost nothing since. */
+    /** Declares, before the first input, that this disk holds every promise of the replica. */
     public void markDiskCurrent() {
         replica.markDiskCurrent();
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * cannot undo either step, because a commit is on at least two disks that a unanimous {@link Quorum} requires.
  *
  * <p>The cost: while a voter is suspended, it cannot take the role of another voter that fails. So a stalled disk is no
- * reason for a suspension; see {@link Message.UnsyncedVote}. It is also waived for a voter that is expected to return, and for one that another
+ * reason for a suspension; see {@link Message.UnsyncedVote}. It is also waived for a voter that is expected to return with a current disk, and for one that another
  * voter still reaches, which can continue with that one if the leader fails.
  */
 final class VoterExclusion {

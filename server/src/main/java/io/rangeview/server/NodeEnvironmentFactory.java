@@ -9,14 +9,12 @@ import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeOptions;
-import io.rangeview.replication.DiskTrust;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
-import io.rangeview.server.directory.ProofFile;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.space.DiskPriority;
@@ -61,10 +59,7 @@ final class NodeEnvironmentFactory {
                 shards,
                 transports,
                 storage.awaitLog(),
-                new DiskTrust(
-                        new ProofFile(ProofFile.DEFAULT_DIRECTORY, clusterIdentity.clusterId(), identity.nodeId())
-                                .mapMemory(clusterIdentity.shardCount(), origin.isCopied()),
-                        configuration.isDiskNeverRestored() && !origin.isCopied()),
+                configuration.isDiskNeverRestored() && !origin.isCopied(),
                 stores.getBaseStore(),
                 stores.getViewStore(),
                 disk,

@@ -5,7 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 
 /**
- * The start of every message on the Raft channel: {@code [formatVersion:1]}, then the components in order. Any number
+ * The start of every message on the Raft channel: {@code [formatVersion:1]}, the components in order, and {@code [unused:1]}. Any number
  * of {@code [groupId + 2][epoch][message]}, see {@link MessageCodec}, and of {@code [0][attachment]} follow.
  * {@link DiskAudit} explains the protocol.
  *
@@ -14,15 +14,13 @@ import io.rangeview.codec.DecodingException;
  * @param checked the recipient's last {@code observed}, which the sender found in its own history
  * @param isReplyRequested whether the sender needs a header in return to complete the exchange
  * @param isDiskStalled whether the sender can store no entry or vote at present
- * @param isStopping whether the sender is about to stop in an orderly way, which usually precedes a restart
  */
 public record BatchHeader(
         DiskVersion current,
         DiskVersion observed,
         DiskVersion checked,
         boolean isReplyRequested,
-        boolean isDiskStalled,
-        boolean isStopping) {
+        boolean isDiskStalled) {
     private static final int FORMAT_VERSION = 3;
 
     public static BatchHeader readFrom(ByteReader in) {
@@ -30,13 +28,14 @@ public record BatchHeader(
         if (formatVersion != FORMAT_VERSION) {
             throw new DecodingException("Raft format version must be " + FORMAT_VERSION + ", got " + formatVersion);
         }
-        return new BatchHeader(
+        BatchHeader header = new BatchHeader(
                 DiskVersion.readFrom(in),
                 DiskVersion.readFrom(in),
                 DiskVersion.readFrom(in),
-                in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean());
+        in.readBoolean();
+        return header;
     }
 
     public void writeTo(ByteWriter out) {
@@ -44,6 +43,6 @@ public record BatchHeader(
         current.writeTo(out);
         observed.writeTo(out);
         checked.writeTo(out);
-        out.writeBoolean(isReplyRequested).writeBoolean(isDiskStalled).writeBoolean(isStopping);
+        out.writeBoolean(isReplyRequested).writeBoolean(isDiskStalled).writeBoolean(false);
     }
 }

@@ -3,7 +3,6 @@ package io.rangeview.replication.audit;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -31,23 +30,17 @@ public final class DiskAudit {
     private final RaftLog raftLog;
     private final NodeValueKeys keys;
     private final StartHistory history;
-    private final DiskProof proof;
     private final Map<Long, Long> valuesAtStart;
     private final Long2ObjectHashMap<PeerRecord> peers = new Long2ObjectHashMap<>();
     private DiskVersion current = DiskVersion.NONE;
     private boolean isDiskOld;
 
-    public DiskAudit(ShardRuntime runtime, RaftLog raftLog, ByteBuffer proofMemory) {
+    public DiskAudit(ShardRuntime runtime, RaftLog raftLog) {
         this.runtime = runtime;
         this.raftLog = raftLog;
         keys = new NodeValueKeys(runtime.shardIndex());
         valuesAtStart = raftLog.getNodeValues();
         history = new StartHistory(raftLog, keys, runtime.incarnation());
-        proof = new DiskProof(proofMemory, runtime.clock(), history.getPreviousVersion());
-    }
-
-    public DiskProof getProof() {
-        return proof;
     }
 
     /** Returns whether this start is durable, so that peers may record it, and the disk is not known to be old. */
@@ -62,7 +55,6 @@ public final class DiskAudit {
     /** Advances the reported version. Syncs that only save peers' versions skip this, so an idle cluster is silent. */
     public void handleSync() {
         current = new DiskVersion(runtime.incarnation(), raftLog.getSyncCount());
-        proof.recordVersion(current);
     }
 
     /** Returns whether this disk has passed the check against the peer's record since the start. */
@@ -70,15 +62,14 @@ public final class DiskAudit {
         return getRecord(peerId).hasHeader;
     }
 
-    public BatchHeader createHeader(long peerId, boolean isDiskStalled, boolean isStopping) {
+    public BatchHeader createHeader(long peerId, boolean isDiskStalled) {
         PeerRecord record = getRecord(peerId);
         return new BatchHeader(
                 current,
                 record.observed,
                 record.checked,
                 !record.hasHeader || record.isObservedOutdated,
-                isDiskStalled,
-                isStopping);
+                isDiskStalled);
     }
 
     /**

@@ -40,15 +40,6 @@ public final class StartHistory {
         raftLog.saveNodeValue(keys.getStartCountKey(), startCount + 1);
     }
 
-    /** Returns the version at which the previous start has left this disk, or {@link DiskVersion#NONE}. */
-    DiskVersion getPreviousVersion() {
-        return starts.size() < 2
-                ? DiskVersion.NONE
-                : new DiskVersion(
-                        starts.get(starts.size() - 2).incarnation(),
-                        starts.getLast().syncCount());
-    }
-
     /** Returns whether this disk has passed through {@code version}. */
     public boolean contains(DiskVersion version) {
         if (version.incarnation() == starts.getLast().incarnation() || version.equals(DiskVersion.NONE)) {

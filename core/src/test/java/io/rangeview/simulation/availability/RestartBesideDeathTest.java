@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Of three replicas, one survives, one dies and one restarts. The range continues only if that one can prove its disk. */
+/** Of three replicas, one survives, one dies and one restarts. The range waits unless it had excluded the dead one. */
 final class RestartBesideDeathTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
     private final Machine survivor = cluster.getMachine(0);
@@ -21,39 +21,39 @@ final class RestartBesideDeathTest {
 
     @BeforeEach
     void writeRow() {
-        cluster.getCluster().enableDiskProofs();
         cluster.writeRows(survivor, 1, 1, 10);
     }
 
+    /** The survivor cannot tell this restart from a start of an older snapshot of the machine, memory included. */
     @Test
-    void continuesAfterAProcessRestartsTwiceJustAfterADeath() {
+    void waitsAfterAProcessRestartJustAfterADeathUntilTheDeadNodeReturns() {
         dead.getProcess().kill();
-        for (int count = 0; count < 2; count++) {
-            restarted.getProcess().kill();
-            restarted.start();
-            cluster.runFor(Duration.ofSeconds(1));
-        }
+        restarted.getProcess().kill();
+        restarted.start();
+        assertThat(tryWrite()).isFalse();
 
+        dead.start();
         assertThat(tryWrite()).isTrue();
     }
 
     @Test
-    void continuesWhenANodeReturnsFromACleanStopDuringWhichAnotherDied() {
+    void waitsWhenANodeReturnsFromACleanStopDuringWhichAnotherDied() {
         restarted.stop();
         cluster.runFor(Duration.ofSeconds(30));
         cluster.writeRows(survivor, 2, 2, 10);
         dead.getProcess().kill();
-        cluster.runFor(Duration.ofSeconds(30));
         restarted.start();
+        assertThat(tryWrite()).isFalse();
 
+        dead.start();
         assertThat(tryWrite()).isTrue();
         assertThat(cluster.listStoredRows(restarted, Shipments.TABLE)).hasSize(2);
     }
 
     @Test
-    void excludesANodeThatDoesNotReturnFromACleanStop() {
+    void excludesANodeWithinSecondsOfACleanStop() {
         dead.stop();
-        cluster.runFor(Duration.ofMinutes(2).plusSeconds(5));
+        cluster.runFor(Duration.ofSeconds(5));
         restarted.getProcess().cutPower();
         restarted.start();
 
@@ -76,16 +76,6 @@ final class RestartBesideDeathTest {
         restarted.start();
         cluster.runFor(Duration.ofSeconds(10));
         restarted.getProcess().kill();
-        restarted.start();
-
-        assertThat(tryWrite()).isFalse();
-    }
-
-    @Test
-    void waitsIfTheProofHasExpired() {
-        dead.getProcess().kill();
-        restarted.getProcess().kill();
-        cluster.runFor(Duration.ofMinutes(11));
         restarted.start();
 
         assertThat(tryWrite()).isFalse();
@@ -119,6 +109,7 @@ final class RestartBesideDeathTest {
         survivor.stop();
         SimulatedDisk copy = restarted.getDisk().copy();
         if (restartsAfterCopy) {
+            cluster.runFor(Duration.ofSeconds(5)); // The restart needs the survivor's exclusion, which the copy lacks.
             restarted.getProcess().kill();
             restarted.start();
         }

@@ -48,7 +48,6 @@ final class TrimmedSurvivorTest {
 
     @BeforeEach
     void stopComparingTheSurvivor() {
-        cluster.getCluster().enableDiskProofs();
         cluster.createView(DRIVER_VIEW);
         cluster.writeRows(replicas.getFirst(), 4, 1, 10);
         cluster.runFor(Duration.ofSeconds(2));

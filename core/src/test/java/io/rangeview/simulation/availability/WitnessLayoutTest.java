@@ -145,7 +145,7 @@ final class WitnessLayoutTest {
     void survivorThatMissedAnUpdateServesNothingAndIsReplacedByTheReturningReplicas() {
         Machine survivor = voters.get(2);
         dropChainReports();
-        cluster.getCluster().enableDiskProofs();
+        survivor.declareDiskNeverRestored();
         survivor.skipWrite();
         cluster.runFor(Duration.ofMillis(100));
         cluster.waitFor(startUpdate(voters.getFirst()));

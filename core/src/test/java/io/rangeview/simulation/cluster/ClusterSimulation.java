@@ -64,7 +64,6 @@ final class ClusterSimulation {
         this.cluster = new SimulatedCluster(simulator, scenario.drawShape(simulator.getRandom()));
         cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
         cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
-        cluster.enableDiskProofs();
         if (Math.floorMod(seed, 5) < 2) {
             cluster.enableRangeFiles();
         }

@@ -11,7 +11,6 @@ import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.replication.DiskTrust;
 import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.simulation.SimulatedDisk;
@@ -22,7 +21,6 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.view.gate.ViewGate;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -46,7 +44,6 @@ public final class Machine {
     private SimulatedProcess process;
     private Node node;
     private @Nullable NodeStatus status;
-    private @Nullable ByteBuffer proofMemory;
     private boolean isDiskNeverRestored;
     private boolean isCompilerBusy;
     private boolean isNodeStarted;
@@ -76,9 +73,6 @@ public final class Machine {
         }
         cluster.logEvent("start " + this + " as node " + disk.getNodeId());
         ClusterShape shape = cluster.getShape();
-        if (proofMemory == null || !cluster.areDiskProofsEnabled() || process.hasLostPower()) {
-            proofMemory = DiskTrust.createEmpty(shape.identity().shardCount()).proofMemory();
-        }
         process = new SimulatedProcess(
                 cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
         process.getProcessor().setCostFactor(cluster.getCostFactor());
@@ -99,7 +93,7 @@ public final class Machine {
                 process.getShards(),
                 process.getTransports(),
                 process.getRaftLog(),
-                new DiskTrust(proofMemory, isDiskNeverRestored),
+                isDiskNeverRestored,
                 disk.getBaseStore(),
                 disk.getViewStore(),
                 reservations,

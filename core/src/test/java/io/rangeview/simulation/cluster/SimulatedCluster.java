@@ -41,7 +41,6 @@ public final class SimulatedCluster {
     private boolean hasRangeFiles;
     private double workerPressure;
     private long loggedEventCount;
-    private boolean areDiskProofsEnabled;
     private boolean isDriftExpected;
     private boolean isPollingEnabled = true;
     private final ClockFaults clockFaults = new ClockFaults(this);
@@ -277,14 +276,5 @@ public final class SimulatedCluster {
 
     Collection<History> getHistories() {
         return historiesByTableId.values();
-    }
-
-    /** Lets each machine keep memory from one process to the next, unless it loses power. Otherwise every restart is like a reboot. */
-    public void enableDiskProofs() {
-        areDiskProofsEnabled = true;
-    }
-
-    boolean areDiskProofsEnabled() {
-        return areDiskProofsEnabled;
     }
 }
