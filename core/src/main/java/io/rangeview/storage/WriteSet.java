@@ -3,6 +3,7 @@ package io.rangeview.storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -54,6 +55,19 @@ public final class WriteSet {
         Put put = (Put) operations.get(operationIndex);
         operations.set(operationIndex, new Put(put.family(), put.key(), value));
         byteCount += value.length - put.value().length;
+    }
+
+    /** Sorts each run of consecutive puts by family and key, which keeps their result. */
+    public void sortPuts() {
+        Comparator<Operation> keyOrder = Comparator.comparing(Operation::family)
+                .thenComparing(operation -> ((Put) operation).key(), Arrays::compareUnsigned);
+        int startIndex = 0;
+        for (int index = 0; index <= operations.size(); index++) {
+            if (index == operations.size() || !(operations.get(index) instanceof Put)) {
+                operations.subList(startIndex, index).sort(keyOrder);
+                startIndex = index + 1;
+            }
+        }
     }
 
     /** Passes the writes of {@code families} to {@code sink}, in order. */

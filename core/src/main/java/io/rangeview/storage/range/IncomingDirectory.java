@@ -146,6 +146,8 @@ final class IncomingDirectory implements IncomingFiles {
 
     @Override
     public void writeRecords(WriteSet writes) {
+        // No write buffer sorts these, and each change log record that is out of order rewrites a whole pack.
+        writes.sortPuts();
         EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
         requireNonNull(store)
                 .files()

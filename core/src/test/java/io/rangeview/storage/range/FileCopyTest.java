@@ -6,6 +6,7 @@ import static io.rangeview.storage.range.RangeFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
@@ -15,6 +16,7 @@ import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.buffer.RocksStores;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +77,27 @@ final class FileCopyTest {
         assertThat(describeRange(target.getStores(), 2)).isEqualTo(otherRecords);
         waitUntil(
                 "the checkpoint is deleted", () -> source.listRangeDirectories().size() == 1);
+    }
+
+    @Test
+    void writesAReversedChangeLogWithoutRewritingAPackForEachRecord() {
+        int recordCount = 10_000;
+        WriteSet writes = new WriteSet();
+        for (int index = recordCount; index > 0; index--) {
+            writes.put(Family.CHANGE_LOG, RangeFixture.encodeChangeLogKey(RANGE, index), new byte[50]);
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (IncomingFiles files = target.getRange(RANGE).openIncomingFiles()) {
+            files.startCopy(FileList.EMPTY);
+            files.openStore().close();
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+            files.writeRecords(writes);
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(50 * writes.getByteCount());
+            files.installStore();
+        }
+        assertThat(describeRange(target.getStores(), RANGE)).hasSize(recordCount);
     }
 
     @Test

@@ -257,7 +257,7 @@ public final class RangeFixture implements AutoCloseable {
         return writes;
     }
 
-    private static byte[] encodeChangeLogKey(int range, long index) {
+    static byte[] encodeChangeLogKey(int range, long index) {
         return new ByteWriter()
                 .writeLong(LAYOUT.getFirstToken(range) ^ Long.MIN_VALUE)
                 .writeLong(index)
