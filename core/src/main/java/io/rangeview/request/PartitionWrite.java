@@ -128,6 +128,10 @@ public record PartitionWrite(
         return withOperations(List.of(), 0);
     }
 
+    public PartitionWrite withOperations(List<RowOperation> newOperations) {
+        return withOperations(newOperations, ttlStartSeconds);
+    }
+
     public PartitionWrite withTtlStart(long startMicros) {
         return withOperations(operations, TimeUnit.MICROSECONDS.toSeconds(startMicros));
     }

@@ -1,5 +1,7 @@
 package io.rangeview.table.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -131,6 +133,12 @@ final class WriteApplier {
 
     @Nullable
     WriteOutcome continueDelete() {
+        return continueDelete(List.of());
+    }
+
+    /** Applies a step of the first unfinished delete. It takes the rows at the ascending {@code firstRowKeys} before all others. */
+    @Nullable
+    WriteOutcome continueDelete(List<byte[]> firstRowKeys) {
         PendingDelete pending = state.pollPendingDelete();
         if (pending == null) {
             return null;
@@ -144,7 +152,8 @@ final class WriteApplier {
         PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, state.getLeaderTimeMicros());
         partition.includeEarlierDeletes(
                 PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), buffer, table));
-        RequestException failure = pending.applyStep(partition);
+        RequestException failure =
+                (firstRowKeys.isEmpty() ? pending : pending.prioritizeRows(firstRowKeys)).applyStep(partition);
         context.rowDependentIds().add(pending.id());
         Intent part = pending.id().isIntent()
                 ? state.getIntents().findIntent(pending.id().sequence())
@@ -218,6 +227,12 @@ final class WriteApplier {
      */
     private @Nullable WriteOutcome refusePart(Command.Write command, RequestException refusal) {
         boolean exceedsLimit = refusal.getKind() == RequestException.Kind.INVALID;
+        if (command.kind() == WriteKind.COMMITTED_PART && refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
+            counters.increment(Counters.Counter.REFUSED_BATCH_PARTS);
+            Intent part =
+                    requireNonNull(state.getIntents().findIntent(command.id().sequence()));
+            state.getIntents().getRefusedParts().addRefusal(part.getPartId(), refusal);
+        }
         if (refusal.getKind() == RequestException.Kind.STALE_SCHEMA
                 || command.kind() == WriteKind.COMMITTED_PART
                 || (exceedsLimit && command.kind() == WriteKind.VERSION_1_BATCH_PART)) {

@@ -8,6 +8,8 @@ import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The memory that the current log entry holds, by the estimates of {@link MemoryCosts}. A charge depends only on the entry
@@ -26,12 +28,18 @@ public final class ApplyBudget {
     /** Other writes may have grown the rows of a logged part since its check. Beyond this, the part waits. */
     private static final long MAX_LOGGED_PART_BYTES = 100 << 20;
 
+    /** The heap is less than half of {@code memory}, and must hold the other accounts too. */
+    private static final long MEMORY_PER_CHARGED_BYTE = 8;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApplyBudget.class);
+
     private final LongConsumer permitAcquirer;
     private EntryFormat format = EntryFormat.CURRENT;
     private @Nullable BaseTable limitedTable;
     private long limitBytes;
     private long usedBytes;
     private long writeBytes;
+    private long warningBytes = MAX_LOGGED_PART_BYTES;
 
     /** {@code permitAcquirer} blocks until the entry may exceed {@link #LARGE_ENTRY_BYTES}. It is called repeatedly, with the entry's size. */
     public ApplyBudget(LongConsumer permitAcquirer) {
@@ -56,7 +64,7 @@ public final class ApplyBudget {
 
     /**
      * Makes later charges refuse {@code write}. A single delete is exempt, so that every stored row can be deleted, and so is
-     * a committed part, or a logged part of one operation. The limits of a row and of a step bound those.
+     * a committed part that cannot be divided, or a logged part of one operation. The limits of a row and of a step bound those.
      */
     public void limitWrite(BaseTable table, PartitionWrite write, WriteKind kind) {
         boolean isExempt = write.operations().size() == 1
@@ -83,6 +91,13 @@ public final class ApplyBudget {
                     RequestException.Kind.INVALID,
                     "the memory in bytes to apply it would be at least " + usedBytes + ", and the limit is "
                             + limitBytes + ". Change fewer rows or elements in one statement");
+        }
+        if (usedBytes > warningBytes && !format.isAtLeast(EntryFormat.FORMAT_7)) {
+            warningBytes = usedBytes + usedBytes / 2;
+            LOGGER.warn(
+                    "A log entry of a feature version before 7 needs at least {} MiB. If this node exits with OutOfMemoryError, keep its log and start it once with memory of at least {}m. See \"All replicas run out of memory\" in docs/operations.md",
+                    usedBytes >> 20,
+                    (MEMORY_PER_CHARGED_BYTE * warningBytes) >> 20);
         }
         reserveUnchargedBytes(0);
     }

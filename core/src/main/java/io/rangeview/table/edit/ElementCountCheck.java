@@ -30,6 +30,13 @@ public final class ElementCountCheck {
         }
     }
 
+    /** Returns whether {@code row} stays within the limit if other writes add {@code addedCount} elements. */
+    static boolean hasRoomFor(BaseRow row, long addedCount) {
+        return addedCount == 0
+                || row.getValueBytes() + addedCount <= MAX_ELEMENT_COUNT
+                || countElements(row) + addedCount <= MAX_ELEMENT_COUNT;
+    }
+
     private static long countElements(BaseRow row) {
         long elementCount = 0;
         for (Cell cell : row.cells()) {

@@ -156,15 +156,18 @@ public final class MemoryCosts {
 
     private static long estimateValue(@Nullable Column column, byte @Nullable [] value) {
         long byteCount = ASSIGNMENT_BYTES + (value == null ? 0 : 2L * value.length);
-        if (column == null || !column.type().isMultiCell()) {
-            return byteCount;
+        return column == null || !column.type().isMultiCell()
+                ? byteCount
+                : byteCount + ELEMENT_EDITOR_BYTES + EDITED_ELEMENT_BYTES * countElements(column, value);
+    }
+
+    /** Returns the number of elements or fields that {@code value} writes to {@code column}. */
+    static int countElements(@Nullable Column column, byte @Nullable [] value) {
+        if (column == null || !column.type().isMultiCell() || value == null || value.length < Integer.BYTES) {
+            return 0;
         }
-        int elementCount = 0;
-        if (value != null && value.length >= Integer.BYTES) {
-            elementCount = column.type() instanceof CollectionType
-                    ? new ByteReader(value).readInt()
-                    : column.type().getSubtypes().size();
-        }
-        return byteCount + ELEMENT_EDITOR_BYTES + EDITED_ELEMENT_BYTES * elementCount;
+        return column.type() instanceof CollectionType
+                ? new ByteReader(value).readInt()
+                : column.type().getSubtypes().size();
     }
 }

@@ -7,6 +7,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.entry.BaseTable;
+import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.Stamp;
@@ -62,6 +63,7 @@ public final class PartitionEditor {
     private WriteTimestamp timestamp = WriteTimestamp.NONE;
     private WriteOrder.Refusals refusals = WriteOrder.Refusals.NONE;
     private @Nullable PendingDeleteMask earlierDeletes;
+    private @Nullable PartStep step;
     private boolean hasUpsert;
     private int deletedRowCount;
     private long deletedBytes;
@@ -117,6 +119,39 @@ public final class PartitionEditor {
     /** Applies the unfinished deletes of {@code mask} to each row that this editor opens, so that no view row mixes both states. */
     public void includeEarlierDeletes(PendingDeleteMask mask) {
         earlierDeletes = mask;
+    }
+
+    /** Restricts the range deletes of the write to {@code partStep}, and makes the limits on all its rows apply if that is divisible. */
+    public void restrictToStep(PartStep partStep) {
+        step = partStep;
+    }
+
+    /**
+     * Returns the limit that the edited rows could exceed together with {@code growth}, whichever is applied first, or null.
+     */
+    public @Nullable String findExceededLimit(WriteGrowth growth) {
+        if (tombstones != null
+                && growth.tombstoneCount() > 0
+                && (tombstones.getCount() + growth.tombstoneCount() > MAX_RANGE_TOMBSTONES
+                        || tombstones.getBoundBytes() + growth.tombstoneBytes() > MAX_RANGE_TOMBSTONE_KEY_BYTES)) {
+            return MAX_RANGE_TOMBSTONES + " range deletes of one partition, with " + MAX_RANGE_TOMBSTONE_KEY_BYTES
+                    + " bytes of bounds";
+        }
+        if (growth.rowBytes() == 0) {
+            return null;
+        }
+        for (RowEditor editor :
+                upsertedRows.stream().map(UpsertedRow::row).distinct().toList()) {
+            for (BaseRow row : List.of(editor.getOldRow(), editor.buildRow())) {
+                if (row.getValueBytes() + growth.rowBytes() > MAX_ROW_BYTES) {
+                    return MAX_ROW_BYTES + " bytes of one row";
+                }
+                if (!ElementCountCheck.hasRoomFor(row, growth.elementCount())) {
+                    return ElementCountCheck.MAX_ELEMENT_COUNT + " removed or expiring elements of one row";
+                }
+            }
+        }
+        return null;
     }
 
     /** Continues the range delete of an earlier entry. */
@@ -249,7 +284,7 @@ public final class PartitionEditor {
     public void countInsertedViewKey(byte[] viewKey) {
         insertedViewKeyBytes += viewKey.length;
         if (hasUpsert && buffer.getBudget().hasLimits()) {
-            checkLimit(
+            checkTotal(
                     "the total size in bytes of the view keys that one write adds",
                     insertedViewKeyBytes,
                     MAX_KEY_BYTES_PER_ENTRY);
@@ -353,7 +388,8 @@ public final class PartitionEditor {
         }
     }
 
-    private void applyRangeDelete(KeyRange keys, WriteOrder order) {
+    private void applyRangeDelete(KeyRange allKeys, WriteOrder order) {
+        KeyRange keys = step == null ? allKeys : allKeys.intersect(step.keys());
         if (keys.isEmpty()) {
             return;
         }
@@ -388,7 +424,7 @@ public final class PartitionEditor {
         RowEditor row = getRow(encodeRowKey(clustering));
         if (rows.size() > 1) {
             keyBytes += countKeyBytes(row);
-            checkLimit(
+            checkTotal(
                     "the total size in bytes of the base and view keys of the rows that one write changes",
                     keyBytes,
                     MAX_KEY_BYTES_PER_ENTRY);
@@ -421,10 +457,19 @@ public final class PartitionEditor {
     }
 
     private void checkUpsertedBytes(long byteCount) {
-        checkLimit(
+        checkTotal(
                 "the total size in bytes of the rows that one write updates",
                 byteCount,
                 MAX_UPSERTED_ROW_BYTES_PER_ENTRY);
+    }
+
+    /** Checks a limit on all rows together. */
+    private void checkTotal(String quantity, long value, long limit) {
+        if (step != null && step.isDivisible()) {
+            table.checkLimit(quantity, value, limit);
+        } else {
+            checkLimit(quantity, value, limit);
+        }
     }
 
     private void checkLimit(String quantity, long value, long limit) {

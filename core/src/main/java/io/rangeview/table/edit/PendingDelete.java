@@ -7,6 +7,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.WriteId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,30 @@ public record PendingDelete(WriteId id, List<Remainder> remainders) implements E
                 RequestException.Kind.TIMEOUT,
                 "The delete was applied in part: it has kept values that may have been written after it, because a"
                         + " client has used a higher timestamp in the same partition. Retry to delete them too");
+    }
+
+    public boolean coversKey(byte[] rowKey) {
+        return remainders.stream().anyMatch(remainder -> remainder.keys().contains(rowKey));
+    }
+
+    /** Returns the same delete, whose next steps take the rows at the ascending {@code rowKeys} first. */
+    public PendingDelete prioritizeRows(List<byte[]> rowKeys) {
+        List<Remainder> rowRemainders = new ArrayList<>();
+        List<Remainder> otherRemainders = new ArrayList<>();
+        for (Remainder remainder : remainders) {
+            KeyRange keys = remainder.keys();
+            for (byte[] rowKey : rowKeys) {
+                if (keys.contains(rowKey)) {
+                    rowRemainders.add(new Remainder(KeyRange.ofKey(rowKey), remainder.order()));
+                    otherRemainders.add(new Remainder(keys.withEnd(rowKey), remainder.order()));
+                    keys = keys.withStart(KeyRange.getSuccessor(rowKey));
+                }
+            }
+            otherRemainders.add(new Remainder(keys, remainder.order()));
+        }
+        otherRemainders.removeIf(remainder -> remainder.keys().isEmpty());
+        rowRemainders.addAll(otherRemainders);
+        return new PendingDelete(id, rowRemainders);
     }
 
     public byte[] getPartitionPrefix() {

@@ -5,6 +5,8 @@ import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.Reply;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.transaction.PartId;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.schema.KeyRange;
@@ -319,6 +321,12 @@ public final class BaseReplica {
     /** Returns whether a read of {@code keys} that began at the applied index {@code startIndex} must start again. */
     public boolean hasPassedPartAfter(long startIndex, KeyRange keys) {
         return state.getIntents().getPassedParts().containsPartAfter(startIndex, keys);
+    }
+
+    /** As in {@link io.rangeview.table.transaction.RefusedParts}. */
+    @Nullable
+    RequestException takePartRefusal(PartId partId) {
+        return state.getIntents().getRefusedParts().takeRefusal(partId);
     }
 
     /** Waits until the view deltas up to {@code readIndex} are verified, and those of the transactions that were prepared by then. */

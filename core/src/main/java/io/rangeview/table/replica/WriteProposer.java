@@ -134,10 +134,20 @@ public final class WriteProposer {
                     .awaitPart(
                             partId,
                             isApplied -> callback.accept(
-                                    isApplied ? reply : createRetry(RequestException.Kind.TIMEOUT, cause)));
+                                    isApplied
+                                            ? reportRefusal(partId, reply)
+                                            : createRetry(RequestException.Kind.TIMEOUT, cause)));
         } else {
             callback.accept(reply);
         }
+    }
+
+    private Reply reportRefusal(PartId partId, Reply success) {
+        RequestException refusal = replica.takePartRefusal(partId);
+        return refusal == null
+                ? success
+                : new Reply.Failure(
+                        new RequestException(RequestException.Kind.INVALID, String.valueOf(refusal.getMessage())));
     }
 
     private void proposeAttempt(WriteId id, EncodedWrite write, Consumer<Reply> callback) {

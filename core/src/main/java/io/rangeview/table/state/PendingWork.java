@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,14 @@ public final class PendingWork implements Encodable {
 
     /** Moves the first delete outside {@code suspendedTableIds} to the head of the queue, and returns whether there is one. */
     public boolean selectNextDelete(List<Integer> suspendedTableIds) {
+        return selectDelete(delete -> !suspendedTableIds.contains(getTableId(delete)));
+    }
+
+    /** As {@link #selectNextDelete}, for the first delete that {@code filter} accepts. */
+    public boolean selectDelete(Predicate<PendingDelete> filter) {
         for (Iterator<PendingDelete> iterator = deletes.iterator(); iterator.hasNext(); ) {
             PendingDelete delete = iterator.next();
-            if (!suspendedTableIds.contains(getTableId(delete))) {
+            if (filter.test(delete)) {
                 iterator.remove();
                 deletes.addFirst(delete);
                 return true;

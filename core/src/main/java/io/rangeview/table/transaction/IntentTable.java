@@ -30,6 +30,7 @@ public final class IntentTable {
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final List<IntentChange> unloggedChanges = new ArrayList<>(0);
     private final PassedParts passedParts = new PassedParts();
+    private final RefusedParts refusedParts = new RefusedParts();
     private AppliedRanks appliedRanks = new AppliedRanks();
     private long minInitialRank;
     private long reservedRank;
@@ -49,6 +50,11 @@ public final class IntentTable {
     /** Any thread may call this. */
     public PassedParts getPassedParts() {
         return passedParts;
+    }
+
+    /** Any thread may call this. */
+    public RefusedParts getRefusedParts() {
+        return refusedParts;
     }
 
     public @Nullable Intent findIntent(long index) {

@@ -35,7 +35,9 @@
  *       conditions therefore share their locks, and any number of them proceed at once on one row.
  *   <li>T2. Every part has stored the final rank before the decision. So a part that is prepared later ranks higher.
  *   <li>T3. There is no deadlock. A part waits only for lower ranks or an optimistic part, whose transaction waits for nothing.
- *   <li>T4. A committed part is applied, once, without limits or refusals.
+ *   <li>T4. A committed part is applied, once, and no entry exceeds the limits of a write. A part is prepared only if its rows stay within
+ *       their limits in any order with the other intents ({@link io.rangeview.table.edit.WriteGrowth}). If they have become more expensive
+ *       since, it is applied in steps ({@link io.rangeview.table.edit.PartStep}). An unfinished delete that would remove its values first passes its rows.
  *   <li>T5. Nothing unfinished is evicted. Beyond the limits of the {@link io.rangeview.table.transaction.IntentTable}, a prepare is
  *       {@code Overloaded}.
  *   <li>T6. A transaction commits only once all that precede it, also through others, have all their intents. So a read that starts

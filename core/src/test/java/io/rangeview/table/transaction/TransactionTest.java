@@ -384,11 +384,11 @@ final class TransactionTest {
     }
 
     @Test
-    void largeDeleteDelaysItsAnswerAndTheLaterPartsInItsRows() {
+    void largeDeleteDelaysItsAnswerButNoLaterPartInItsRows() {
         ranges.write(createWrite(
                 1,
                 WriteTimestamp.NONE,
-                IntStream.rangeClosed(0, LAST_STOP)
+                IntStream.rangeClosed(0, 2 * LAST_STOP)
                         .mapToObj(stop -> update(stop, NOTE, "old"))
                         .toArray(RowOperation[]::new)));
         var deletion = ranges.startTransaction(
@@ -396,7 +396,9 @@ final class TransactionTest {
         var update = ranges.startTransaction(
                 setDepot(0, "b"), createWrite(1, WriteTimestamp.NONE, update(LAST_STOP, DEPOT, "b")));
         ranges.deliverAll();
-        assertThat(List.of(deletion, update)).noneMatch(CompletableFuture::isDone);
+        assertThat(deletion).isNotDone();
+        assertThat(update).isCompleted();
+        assertThat(ranges.readValue(1, LAST_STOP, NOTE)).isNull();
 
         ranges.applyCommand(1, Command.encodeContinueDelete(ranges.getNowMicros()));
         ranges.deliverAll();
