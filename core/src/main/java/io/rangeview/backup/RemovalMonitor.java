@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.TaskEnvironment;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.RowKeys;
@@ -101,10 +102,20 @@ public final class RemovalMonitor {
                 removals.stream().filter(this::isExpired).toList();
         CompletableFuture<?> release = expiredRemovals.isEmpty()
                 ? releaseRemovals(selectRemovalsForSpace(metadata), "the disk is nearly full")
-                : releaseRemovals(expiredRemovals, "undrop_retention has passed");
+                : awaitStreamParts(expiredRemovals)
+                        .thenCompose(_ -> releaseRemovals(expiredRemovals, "undrop_retention has passed"));
         return steps.awaitResult(
                         release.thenCompose(_ -> replaceUnknownTimes(removals)).handle((_, _) -> true))
                 .thenCompose(_ -> steps.awaitDelay(CHECK_INTERVAL_NANOS));
+    }
+
+    /** A batch that precedes a truncation needs the old table to record its changes. */
+    private CompletableFuture<Void> awaitStreamParts(List<Removal> removals) {
+        boolean hasStream = removals.stream()
+                .filter(removal -> removal.cause() == Removal.Cause.TRUNCATE)
+                .flatMap(removal -> removal.listBaseTables().stream())
+                .anyMatch(table -> table.options().containsKey(ChangeStreams.ID_OPTION));
+        return hasStream ? steps.awaitResult(environment.database().awaitSchemaInAllRanges()) : completedFuture(null);
     }
 
     private CompletableFuture<Boolean> replaceUnknownTimes(List<Removal> removals) {

@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
@@ -106,10 +107,11 @@ final class SchemaChanger {
     /**
      * Until its log has the new schema, a range would still serve requests that were planned with a dropped, truncated
      * or altered table. Options are no part of a plan, so {@code max_staleness} can be raised while a range has no
-     * majority. A new table waits for the drop of its name, which may have timed out.
+     * majority. But a range records and keeps changes by its own schema. A new table waits for the drop of its name, which may have timed out.
      */
     private CompletableFuture<Void> awaitRanges(Schema oldSchema, Schema newSchema) {
         if (oldSchema.tables().stream().anyMatch(table -> newSchema.isPlanStale(table.id(), oldSchema.version()))
+                || ChangeStreams.extendsStream(oldSchema, newSchema)
                 || oldSchema.listRetainedTables().stream().anyMatch(table -> newSchema.findTable(table.id()) != null)) {
             return awaitSchema(newSchema.version());
         }

@@ -33,6 +33,18 @@ public final class ChangeStreams {
         return text == null ? DEFAULT_RETENTION_SECONDS : Long.parseLong(text);
     }
 
+    /** Returns whether {@code newSchema} starts the stream of a table of {@code oldSchema}, or makes it keep changes longer. */
+    public static boolean extendsStream(Schema oldSchema, Schema newSchema) {
+        return newSchema.tables().stream().anyMatch(table -> {
+            Table oldTable = oldSchema.findTable(table.id());
+            int streamId = getStreamId(newSchema, table);
+            return oldTable != null
+                    && streamId != NO_STREAM
+                    && (streamId != getStreamId(oldSchema, oldTable)
+                            || getRetentionSeconds(table) > getRetentionSeconds(oldTable));
+        });
+    }
+
     /** Returns the id of the image log that holds the stream's changes. */
     public static int getChangeLogId(int streamId) {
         return 2 * streamId;

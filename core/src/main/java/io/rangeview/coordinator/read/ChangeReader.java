@@ -60,6 +60,10 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
         if (replica.isPlanStale(request.tableId(), request.schemaVersion())) {
             return createStaleReply(request);
         }
+        if (replica.getSchema().isTruncationDeferred(cursor.streamId())) {
+            return Reply.createUnavailable(
+                    "it waits for a logged batch or a delete of many rows that precedes a TRUNCATE");
+        }
         if (cursor.epoch() > replica.getEpoch()) {
             return Reply.createUnavailable("its replica lacks epoch " + cursor.epoch());
         }

@@ -5,6 +5,9 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
@@ -14,11 +17,13 @@ import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.edit.MemoryCosts;
 import io.rangeview.table.edit.RowBuffer;
+import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.image.ImageAppender;
@@ -187,8 +192,13 @@ public final class BatchApplier {
         recorder.getImages().startEntry(index, command.leaderTimeMicros());
         WriteOutcome outcome = null;
         switch (command) {
-            case Command.Write write -> outcome = transactionApplier.applyWrite(write);
-            case Command.Transaction step -> outcome = transactionApplier.applyRequest(step);
+            case Command.Write write ->
+                outcome = postponeIfTruncating(write.id(), write.write()) ? null : transactionApplier.applyWrite(write);
+            case Command.Transaction step ->
+                outcome = step.request() instanceof TransactionRequest.Prepare prepare
+                                && postponeIfTruncating(step.id(), prepare.write())
+                        ? null
+                        : transactionApplier.applyRequest(step);
             case Command.RunIntent step -> outcome = transactionApplier.runIntent(step);
             case Command.ContinueDelete step ->
                 outcome = state.getPendingWork().selectNextDelete(step.suspendedTableIds())
@@ -208,7 +218,37 @@ public final class BatchApplier {
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         state.startDueSweeps();
+        for (int streamId : state.takeDueTruncations()) {
+            BaseTable table = state.getSchema().findStreamTable(streamId);
+            if (table != null) {
+                recorder.getStreams().recordTruncation(table);
+            }
+        }
         return outcome;
+    }
+
+    /** A change of the new table must follow the truncation in the stream. */
+    private boolean postponeIfTruncating(WriteId id, PartitionWrite write) {
+        boolean isTruncating = state.getSchema().awaitsTruncation(write.tableId());
+        if (isTruncating) {
+            String cause =
+                    "it waits for a logged batch or a delete of many rows that precedes the TRUNCATE of its table";
+            writeApplier.postponeWrite(id, new RequestException(RequestException.Kind.UNAVAILABLE, cause));
+        }
+        return isTruncating;
+    }
+
+    /** Records or defers the truncations between {@code oldSchema} and the current schema. */
+    private void recordTruncations(RangeSchema oldSchema) {
+        for (BaseTable table : state.getSchema().listStreamTables()) {
+            BaseTable oldTable = oldSchema.findStreamTable(table.getStreamId());
+            if (oldTable != null
+                    && oldTable.getTable().id() != table.getTable().id()
+                    && !state.tryDeferTruncation(
+                            table.getStreamId(), oldTable.getTable().id())) {
+                recorder.getStreams().recordTruncation(table);
+            }
+        }
     }
 
     private void applySchema(RangeSchema newSchema) {
@@ -228,7 +268,7 @@ public final class BatchApplier {
         long oldDigestSum = state.sumTableDigests();
         state.setSchema(newSchema);
         recorder.getImages().replaceLogs(oldSchema.listImageLogIds(), newSchema.listImageLogIds());
-        recorder.getStreams().recordTruncations(oldSchema, newSchema);
+        recordTruncations(oldSchema);
         recorder.archiveChange(new ArchivedChange.SchemaVersion(
                 state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
         state.addColumnDrops(oldSchema);

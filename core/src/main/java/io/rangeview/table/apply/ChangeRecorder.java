@@ -12,6 +12,7 @@ import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
 import io.rangeview.table.edit.MemoryCosts;
 import io.rangeview.table.edit.PartitionEditor;
+import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.image.ImageAppender;
@@ -54,15 +55,15 @@ final class ChangeRecorder {
             RowChange rowChange,
             long oldCleanupSeconds,
             long newCleanupSeconds,
-            StreamRecorder.@Nullable RowEdit streamEdit) {
-        PreparedChange withStreamEdit(StreamRecorder.@Nullable RowEdit edit) {
-            return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, edit);
+            List<StreamRecorder.RowEdit> streamEdits) {
+        PreparedChange withStreamEdits(List<StreamRecorder.RowEdit> edits) {
+            return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, edits);
         }
     }
 
     ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images) {
         this.images = images;
-        this.streams = new StreamRecorder(buffer, images);
+        this.streams = new StreamRecorder(state, buffer, images);
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
@@ -85,13 +86,11 @@ final class ChangeRecorder {
         recordPartition(partition, true);
     }
 
-    /** @param mayChangeValues as in {@link StreamRecorder#prepareEdit} */
+    /** @param mayChangeValues as in {@link StreamRecorder#prepareEdits} */
     void recordPartition(PartitionEditor partition, boolean mayChangeValues) {
         try {
             for (PreparedChange change : prepareChanges(partition, mayChangeValues)) {
-                if (change.streamEdit() != null) {
-                    streams.recordEdit(change.streamEdit());
-                }
+                change.streamEdits().forEach(streams::recordEdit);
                 recordMutation(change.mutation(), change.rowChange());
                 recordExpiry(change.mutation().key(), change.oldCleanupSeconds(), change.newCleanupSeconds());
             }
@@ -120,7 +119,10 @@ final class ChangeRecorder {
             changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of(), Map.of()), 0, 0));
         }
         buffer.getBudget().releaseWriteBytes();
-        partition.drainRows(row -> prepareRow(row, partition, mayChangeValues, changes));
+        PendingDeleteMask streamMask = partition.getTable().getStreamId() == ChangeStreams.NO_STREAM
+                ? null
+                : PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), buffer, partition.getTable());
+        partition.drainRows(row -> prepareRow(row, partition, streamMask, mayChangeValues, changes));
         return changes;
     }
 
@@ -132,7 +134,7 @@ final class ChangeRecorder {
             byteCount += indexChangeCount * MemoryCosts.estimateLoggedKey(mutation.key());
         }
         buffer.getBudget().chargeBytes(byteCount);
-        return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, null);
+        return new PreparedChange(mutation, rowChange, oldCleanupSeconds, newCleanupSeconds, List.of());
     }
 
     /** Replaces a record that has no cells, and so no view rows. Null stands for no record. */
@@ -175,8 +177,13 @@ final class ChangeRecorder {
         return deltas.getByteCount();
     }
 
+    /** @param streamMask null if the table has no stream */
     private void prepareRow(
-            RowEditor editor, PartitionEditor partition, boolean mayChangeValues, List<PreparedChange> changes) {
+            RowEditor editor,
+            PartitionEditor partition,
+            @Nullable PendingDeleteMask streamMask,
+            boolean mayChangeValues,
+            List<PreparedChange> changes) {
         List<ViewFunction> views = partition.getViews();
         BaseRow oldRow = editor.getOldRow();
         BaseRow newRow = editor.buildRow();
@@ -220,9 +227,10 @@ final class ChangeRecorder {
         PreparedChange change =
                 prepareChange(mutation, rowChange, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
         changes.add(
-                partition.getTable().getStreamId() == ChangeStreams.NO_STREAM
+                streamMask == null
                         ? change
-                        : change.withStreamEdit(streams.prepareEdit(partition, editor, mutation, mayChangeValues)));
+                        : change.withStreamEdits(
+                                streams.prepareEdits(partition, streamMask, editor, mutation, mayChangeValues)));
     }
 
     private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {

@@ -98,6 +98,30 @@ public final class PendingDeleteMask {
                 : RowMutation.createUpdate(key, newRecord, oldRow.cells(), newRow.cells(), editor);
     }
 
+    /** Returns the first unfinished delete that has yet to reach the row at {@code key}, or null. */
+    public @Nullable PendingDelete findDelete(byte[] key) {
+        return listOrders(key).isEmpty()
+                ? null
+                : deletes.stream()
+                        .filter(delete -> delete.remainders().stream()
+                                .anyMatch(remainder -> remainder.keys().contains(key)))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /**
+     * Returns the built row at {@code key} without what was dropped or has expired by {@code timeMicros}, and with {@code appliesDeletes} without
+     * what later steps remove. The caller charges what it keeps of it.
+     */
+    public RowEditor buildRemainingRow(byte[] key, long timeMicros, boolean appliesDeletes) {
+        RowEditor editor = new RowEditor(buffer, table, key, WriteTimestamp.NONE, timeMicros);
+        if (appliesDeletes) {
+            listOrders(key).forEach(editor::applyDeleteStep);
+        }
+        buffer.getBudget().releaseBytes(editor.finishCharges());
+        return editor;
+    }
+
     /** Returns whether {@code write} concerns a row that a later step has yet to reach. */
     public boolean overlapsWrite(PartitionWrite write, byte[] partitionPrefix) {
         if (deletes.isEmpty()) {

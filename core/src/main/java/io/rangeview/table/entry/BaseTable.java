@@ -34,9 +34,14 @@ public final class BaseTable {
 
     /** Returns a copy whose {@link #findColumn} also finds the dropped {@code columns}. */
     BaseTable withStoredColumns(List<Column> columns) {
-        var copy = new BaseTable(table, planVersion, views, streamId);
-        System.arraycopy(columnsById, 0, copy.columnsById, 0, columnsById.length);
+        BaseTable copy = withStreamId(streamId);
         columns.forEach(column -> copy.columnsById[column.id()] = column);
+        return copy;
+    }
+
+    BaseTable withStreamId(int newStreamId) {
+        var copy = new BaseTable(table, planVersion, views, newStreamId);
+        System.arraycopy(columnsById, 0, copy.columnsById, 0, columnsById.length);
         return copy;
     }
 

@@ -11,7 +11,10 @@ import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ public final class RangeSchema {
     private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
     private final List<Integer> baseTableIds;
     private final List<BaseTable> streamTables;
+    private final Set<Integer> deferredStreamIds = new HashSet<>();
 
     /** Computed at the first use. Threads that race compute equal bytes. */
     private volatile byte @Nullable [] encodedSchema;
@@ -78,10 +82,33 @@ public final class RangeSchema {
 
     /** Returns a copy in which writes keep and change the cells of the dropped {@code columns}. It has the same encoding. */
     public RangeSchema withStoredColumns(int tableId, List<Column> columns) {
+        return replaceBaseTable(tableId, table -> table.withStoredColumns(columns));
+    }
+
+    /** Returns a copy in which the truncated table at {@code oldTableId} still records its changes. It has the same encoding. */
+    public RangeSchema withDeferredTruncation(int oldTableId, int streamId) {
+        RangeSchema copy = replaceBaseTable(oldTableId, table -> table.withStreamId(streamId));
+        copy.deferredStreamIds.add(streamId);
+        return copy;
+    }
+
+    /** Returns whether the stream waits for the unfinished writes of a truncated table before it shows that truncation. */
+    public boolean isTruncationDeferred(int streamId) {
+        return deferredStreamIds.contains(streamId);
+    }
+
+    /** Returns whether the table at {@code tableId} has replaced one whose truncation is deferred. */
+    public boolean awaitsTruncation(int tableId) {
+        BaseTable table = deferredStreamIds.isEmpty() ? null : findBaseTable(tableId);
+        return table != null && isTruncationDeferred(table.getStreamId()) && schema.findTable(tableId) != null;
+    }
+
+    private RangeSchema replaceBaseTable(int tableId, UnaryOperator<BaseTable> change) {
         var copy = new RangeSchema(schema);
         copy.encodedSchema = encodedSchema;
+        copy.deferredStreamIds.addAll(deferredStreamIds);
         baseTablesById.forEachInt(
-                (id, table) -> copy.baseTablesById.put(id, id == tableId ? table.withStoredColumns(columns) : table));
+                (id, table) -> copy.baseTablesById.put(id, id == tableId ? change.apply(table) : table));
         return copy;
     }
 

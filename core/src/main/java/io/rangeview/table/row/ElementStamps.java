@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -93,6 +94,18 @@ public record ElementStamps(
         reader.readEnum(ElementLayout.LAYOUTS);
         new StampTable().readNullableStamp(reader);
         return reader.readCount();
+    }
+
+    /** Compares the {@link #valueStamps} of two encodings, without collecting them. */
+    public static boolean haveEqualValueStamps(byte[] leftBytes, byte[] rightBytes) {
+        return Arrays.equals(encodeValueStamps(leftBytes), encodeValueStamps(rightBytes));
+    }
+
+    private static byte[] encodeValueStamps(byte[] bytes) {
+        ByteWriter writer = new ByteWriter();
+        StampTable stamps = new StampTable();
+        visitValueStamps(bytes, stamp -> stamps.writeStamp(stamp, writer));
+        return writer.finishArray();
     }
 
     /** Passes the {@link #valueStamps} that {@code bytes} encodes to {@code consumer}, without collecting them. */

@@ -27,7 +27,8 @@ record Checkpoint(
         byte[] rowBounds,
         byte[] attemptMarks,
         byte[] intents,
-        List<DeferredColumnDrops.Drop> deferredDrops)
+        List<DeferredColumnDrops.Drop> deferredDrops,
+        List<DeferredTruncations.Truncation> deferredTruncations)
         implements ProtobufMessage {
     /** The entry format that was current when the encoding of a part last changed. A new part needs no new version. */
     static final int VERSION = 6;

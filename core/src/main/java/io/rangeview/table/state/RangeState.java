@@ -62,6 +62,7 @@ public final class RangeState {
     private final IntentTable intents = new IntentTable();
     private final BatchDecisions batchDecisions = new BatchDecisions();
     private final DeferredColumnDrops deferredDrops = new DeferredColumnDrops();
+    private final DeferredTruncations deferredTruncations = new DeferredTruncations();
     private final RowBounds rowBounds = new RowBounds();
     private final Int2ObjectHashMap<ImageLog.Boundary> imageLogEnds = new Int2ObjectHashMap<>();
 
@@ -141,7 +142,8 @@ public final class RangeState {
         state.attemptMarks.readMarks(new ByteReader(checkpoint.attemptMarks()));
         state.intents.replayChanges(checkpoint.intents());
         state.deferredDrops.addDrops(checkpoint.deferredDrops());
-        state.schema = state.deferredDrops.extendSchema(RangeSchema.decodeSchema(encodedSchema));
+        state.deferredTruncations.addTruncations(checkpoint.deferredTruncations());
+        state.schema = state.extendSchema(RangeSchema.decodeSchema(encodedSchema));
         return state;
     }
 
@@ -163,7 +165,8 @@ public final class RangeState {
                 rowBounds.toBytes(),
                 attemptMarks.toBytes(),
                 intents.encodeState(),
-                deferredDrops.listDrops());
+                deferredDrops.listDrops(),
+                deferredTruncations.listTruncations());
         return checkpoint.encodeCheckpoint();
     }
 
@@ -213,7 +216,7 @@ public final class RangeState {
     /** Shares this and later schemas with the other ranges that use {@code cache}. */
     public void useSchemaCache(SchemaCache cache) {
         schemaCache = cache;
-        schema = deferredDrops.extendSchema(cache.getRangeSchema(schema.getSchema()));
+        schema = extendSchema(cache.getRangeSchema(schema.getSchema()));
     }
 
     /** Returns temporary space for the thread that applies entries. */
@@ -364,7 +367,7 @@ public final class RangeState {
             }
         }
         deferredDrops.removeDueDrops(schema.getSchema(), intents).forEach(this::startSweep);
-        schema = deferredDrops.extendSchema(schema);
+        schema = extendSchema(schema);
     }
 
     /** Starts the sweeps of the {@link DeferredColumnDrops} whose earlier parts are gone. */
@@ -376,6 +379,33 @@ public final class RangeState {
             useSchemaCache(schemaCache);
             needsCheckpoint = true;
         }
+    }
+
+    /**
+     * Returns whether the stream must not show the truncation of {@code oldTableId} yet, which the current entry has applied. Call {@link
+     * #addColumnDrops} afterwards.
+     */
+    public boolean tryDeferTruncation(int streamId, int oldTableId) {
+        return entryFormat.isAtLeast(EntryFormat.FORMAT_7)
+                ? deferredTruncations.tryAddTruncation(
+                        new DeferredTruncations.Truncation(streamId, oldTableId), schema, intents, pendingWork)
+                : deferredTruncations.containsStream(streamId);
+    }
+
+    /** Ends the {@link DeferredTruncations} whose earlier writes are finished, and returns the ids of their streams. */
+    public List<Integer> takeDueTruncations() {
+        List<Integer> streamIds = deferredTruncations.isEmpty()
+                ? List.of()
+                : deferredTruncations.removeDueTruncations(schema, intents, pendingWork);
+        if (!streamIds.isEmpty()) {
+            useSchemaCache(schemaCache);
+            needsCheckpoint = true;
+        }
+        return streamIds;
+    }
+
+    private RangeSchema extendSchema(RangeSchema plainSchema) {
+        return deferredTruncations.extendSchema(deferredDrops.extendSchema(plainSchema));
     }
 
     private void startSweep(int tableId) {

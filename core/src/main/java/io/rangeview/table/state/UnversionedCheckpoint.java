@@ -72,6 +72,7 @@ final class UnversionedCheckpoint {
                 rowBounds.toBytes(),
                 new AttemptMarks().toBytes(),
                 new IntentTable().encodeState(),
+                List.of(),
                 List.of());
     }
 }

@@ -7,8 +7,6 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
-import io.rangeview.request.stream.ChangeCursor;
-import io.rangeview.request.stream.ChangeOperation;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
@@ -17,22 +15,22 @@ import io.rangeview.schema.Values;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.Command;
-import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.image.ImageKeys;
 import io.rangeview.table.image.ImageLog;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ChangeStreamTest {
-    private static final String LARGE_A = "a".repeat(2000);
-    private static final String LARGE_B = "b".repeat(2000);
+    private static final String LARGE_A = TestStream.LARGE_A;
+    private static final String LARGE_B = TestStream.LARGE_B;
 
     private final TestRange range = new TestRange();
+    private final TestStream stream = new TestStream(range);
 
     @BeforeEach
     void enableStream() {
@@ -79,6 +77,61 @@ final class ChangeStreamTest {
         range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
 
         assertThat(readChanges()).filteredOn("DELETE [x] []"::equals).hasSize(1100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsAnUnfinishedDeleteBeforeTheWriteThatFindsIt(boolean writesSameValue) {
+        startLargeDelete();
+        var update = TestRange.update(599, TestRange.NOTE, writesSameValue ? LARGE_A : "y");
+        assertThat(range.write(WriteTimestamp.ofExplicit(3), update)).isNull();
+        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+
+        assertThat(readChanges().subList(600, 1201))
+                .containsSequence("DELETE [a*2000] []", writesSameValue ? "INSERT [] [a*2000]" : "INSERT [] [y]")
+                .filteredOn(change -> change.startsWith("DELETE"))
+                .hasSize(600);
+    }
+
+    @Test
+    void recordsTheDropOfARowsLastValueBeforeTheWriteThatFindsIt() {
+        write(IntStream.range(0, 600)
+                .mapToObj(stop -> TestRange.update(stop, TestRange.DEPOT, "d"))
+                .toArray(RowOperation[]::new));
+        setTable(getTable().withDroppedColumn(getTable().findColumn(TestRange.DEPOT), 0));
+        write(TestRange.update(599, TestRange.NOTE, "y"));
+
+        assertThat(readChanges()).endsWith("DELETE [] []", "INSERT [] [y]");
+    }
+
+    @Test
+    void omitsWritesThatOnlyAddATombstoneOrAnOldLivenessMarker() {
+        write(TestRange.update(1, TestRange.NOTE, "x"));
+        write(TestRange.update(1, TestRange.STATUS, null));
+        range.write(WriteTimestamp.ofExplicit(5), TestRange.deleteRow(1));
+        range.write(
+                WriteTimestamp.ofExplicit(6),
+                new RowOperation.Upsert(
+                        List.of(Values.encodeInt(1)),
+                        true,
+                        List.of(new RowOperation.Assignment(TestRange.NOTE, Values.encodeText("y")))));
+        range.apply(encodeLaterWrite(TestRange.TABLE_ID, TestRange.update(1, TestRange.NOTE, "x")));
+
+        assertThat(readChanges()).containsExactly("INSERT [] [x]", "UPDATE [x] [x]");
+    }
+
+    @Test
+    void recordsATruncationAfterTheRestOfAnEarlierDelete() {
+        startLargeDelete();
+        stream.truncateTable();
+        byte[] newWrite = encodeLaterWrite(getTable().id(), TestRange.update(1, TestRange.NOTE, "y"));
+        range.apply(newWrite);
+        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+        range.apply(newWrite);
+
+        assertThat(readChanges())
+                .endsWith("DELETE [a*2000] []", "TRUNCATE [] []", "INSERT [] [y]")
+                .hasSize(1202);
     }
 
     @Test
@@ -170,21 +223,26 @@ final class ChangeStreamTest {
                 ttlSeconds);
     }
 
+    private static byte[] encodeLaterWrite(int tableId, RowOperation operation) {
+        var write = new PartitionWrite(tableId, 100, TestRange.ROUTE, List.of(operation), WriteTimestamp.NONE, true);
+        return Command.encodeWrite(
+                TestRange.NOW_MICROS + 1000, new WriteId(2, 0, 0), EncodedWrite.create(WriteKind.PLAIN, write));
+    }
+
     private void write(RowOperation... operations) {
         assertThat(range.write(WriteTimestamp.NONE, operations)).isNull();
     }
 
     private void setTable(Table table) {
-        range.apply(Command.encodeSetSchema(
-                TestRange.NOW_MICROS, new RangeSchema(getSchema().withTables(List.of(table)))));
+        stream.setTable(table);
     }
 
     private Schema getSchema() {
-        return range.getState().getSchema().getSchema();
+        return stream.getSchema();
     }
 
     private Table getTable() {
-        return getSchema().tables().getFirst();
+        return stream.getTable();
     }
 
     private ImageLog getLog() {
@@ -194,37 +252,19 @@ final class ChangeStreamTest {
                 ChangeStreams.getChangeLogId(ChangeStreams.getStreamId(getSchema(), getTable())));
     }
 
-    /** Reads one change at a time, so that no page can take a large value from another of its changes. */
     private List<String> readChanges() {
-        List<String> descriptions = new ArrayList<>();
-        ChangeCursor cursor =
-                ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0);
-        while (true) {
-            var reader = new ChangePageReader(
-                    range.baseStore,
-                    TestRange.KEYSPACE,
-                    0,
-                    getTable(),
-                    ResultChange.createRequest(getSchema(), getTable(), cursor, 1));
-            ResultChange change = ResultChange.decodeRows(
-                            getTable(),
-                            reader.readPage(range.getAppliedIndex(), _ -> {}).orElseThrow())
-                    .getFirst();
-            if (change.operation() == ChangeOperation.END) {
-                return descriptions;
-            }
-            descriptions.add(change.operation() + " " + describeRow(change.oldValues()) + " "
-                    + describeRow(change.newValues()) + (change.hasOmittedValues() ? " omitted" : ""));
-            cursor = change.cursor();
-        }
+        return stream.describeChanges();
     }
 
-    private static List<String> describeRow(Map<Integer, byte[]> values) {
-        return Stream.of(TestRange.NOTE, TestRange.STATUS)
-                .filter(values::containsKey)
-                .map(columnId -> Values.decodeText(values.get(columnId))
-                        .replace(LARGE_A, "a*2000")
-                        .replace(LARGE_B, "b*2000"))
-                .toList();
+    /** Leaves the rows from stop 512 on to later steps. */
+    private void startLargeDelete() {
+        range.write(
+                WriteTimestamp.ofExplicit(1),
+                IntStream.range(0, 600)
+                        .mapToObj(stop -> TestRange.update(stop, TestRange.NOTE, stop == 599 ? LARGE_A : "x"))
+                        .toArray(RowOperation[]::new));
+        range.apply(range.encodeWrite(
+                WriteTimestamp.ofExplicit(2),
+                new RowOperation.DeleteRange(new KeyRange(TestRange.getRowKey(0), TestRange.getRowKey(600)))));
     }
 }
