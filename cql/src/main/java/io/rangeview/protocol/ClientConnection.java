@@ -136,6 +136,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         server.connections().removeConnection(this);
         timers.forEach(timer -> timer.cancel(false));
         stopReading();
+        session.handleClose();
         readWindow.requestStart();
         queue.handleChannelChange();
     }
@@ -217,6 +218,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public boolean admitFrame(FrameHeader header) {
+        session.recordStreamId(header.streamId());
         Message fatalError = findFatalError(header);
         if (fatalError != null) {
             stopReading();
@@ -228,7 +230,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             stopReading();
             session.abortLogin(header.streamId(), refusal);
         } else if (refusal != null) {
-            responses.writeMessage(header.streamId(), refusal);
+            session.refuseFrame(header, refusal);
         }
         return refusal == null;
     }

@@ -24,6 +24,7 @@ import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.system.SystemTables;
@@ -74,6 +75,7 @@ final class ClientSession {
     private final EventExecutor loop;
     private final RequestTracker requests;
     private final PauseGuard pauseGuard;
+    private final LateResponseGuard lateResponseGuard;
     private final ResponseWriter responses;
     private final WireFormat format;
     private final InFlightUsage usage;
@@ -113,6 +115,7 @@ final class ClientSession {
                 address,
                 loop);
         this.client = createClient(address, address);
+        this.lateResponseGuard = new LateResponseGuard(channel, usage);
         this.responses = responses;
         this.format = format;
         this.usage = usage;
@@ -146,6 +149,25 @@ final class ClientSession {
                 && server.database().getRoles().findRole(roleName, client.roleId()) == null;
     }
 
+    /** Records the header of a request, before its body arrives. */
+    void recordStreamId(int streamId) {
+        lateResponseGuard.recordStreamId(streamId);
+    }
+
+    void handleClose() {
+        lateResponseGuard.discardResponses();
+    }
+
+    /** Answers a request whose body is not decoded. */
+    void refuseFrame(FrameHeader header, Message refusal) {
+        lateResponseGuard.addRequest(header, QueryOptions.NO_TIMESTAMP);
+        submitMessage(header, refusal);
+    }
+
+    private void submitMessage(FrameHeader header, Message message) {
+        lateResponseGuard.submitResponse(header, 0, () -> responses.writeMessage(header.streamId(), message));
+    }
+
     /** Answers {@code request}, now or later, and then removes it from the connection's usage. */
     void handleRequest(FrameHeader header, Message request) {
         int streamId = header.streamId();
@@ -168,6 +190,10 @@ final class ClientSession {
 
     private void executeStatement(FrameHeader header, Message request) {
         long arrivalNanos = System.nanoTime();
+        // A later page repeats the timestamp of the first.
+        boolean isLaterPage = request instanceof StatementRequest page && page.options.pagingState() != null;
+        lateResponseGuard.addRequest(
+                header, isLaterPage ? QueryOptions.NO_TIMESTAMP : RequestTracker.getTimestampMicros(request));
         boolean hasLowPriority = hasLowPriority();
         if (!hasLowPriority) {
             server.activity().recordNormalRequest();
@@ -212,7 +238,7 @@ final class ClientSession {
     }
 
     private void refuseStatement(FrameHeader header, String cause) {
-        responses.writeMessage(header.streamId(), ErrorResponses.createOverloaded(cause));
+        submitMessage(header, ErrorResponses.createOverloaded(cause));
         usage.removeRequest(header.bodyLength());
     }
 
@@ -232,6 +258,7 @@ final class ClientSession {
                 pacing,
                 request,
                 header.bodyLength(),
+                () -> lateResponseGuard.isOverdue(header),
                 () -> planMemoryQueue.submitRequest(
                         request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {
@@ -252,10 +279,32 @@ final class ClientSession {
             @Nullable TracedRequest trace,
             @Nullable Object result,
             @Nullable Throwable failure) {
-        int streamId = header.streamId();
         requests.finishRequest(request);
-        readWindow.recordResponse(
-                streamId, result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0);
+        int rowBytes = result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0;
+        readWindow.recordResponse(header.streamId(), rowBytes);
+        try {
+            Message refusal = lateResponseGuard.isLate(header) ? responses.findRefusal(request, rowBytes) : null;
+            if (refusal != null) {
+                submitMessage(header, refusal);
+            } else {
+                lateResponseGuard.submitResponse(
+                        header,
+                        rowBytes,
+                        () -> writeOutcome(header.streamId(), request, arrivalClient, trace, result, failure));
+            }
+        } finally {
+            usage.removeRequest(header.bodyLength());
+        }
+        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
+    }
+
+    private void writeOutcome(
+            int streamId,
+            Message request,
+            ClientState arrivalClient,
+            @Nullable TracedRequest trace,
+            @Nullable Object result,
+            @Nullable Throwable failure) {
         try {
             UUID traceId = trace == null
                     ? null
@@ -278,10 +327,7 @@ final class ClientSession {
             }
         } catch (RuntimeException exception) {
             writeFailure(streamId, null, request, exception);
-        } finally {
-            usage.removeRequest(header.bodyLength());
         }
-        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
     }
 
     private void writeFailure(int streamId, @Nullable UUID traceId, Message request, Throwable failure) {
@@ -346,8 +392,11 @@ final class ClientSession {
             client = createClient(clientId, client.address());
         }
         requests.setDriver(driver, clientId != null);
-
-        client = client.withDriverTraits(driver.getTraits());
+        String driverVersion = options.getOrDefault("DRIVER_VERSION", "");
+        if (driver.reusesUnansweredStreamIds(driverVersion)) {
+            lateResponseGuard.enableChecks();
+        }
+        client = client.withDriverTraits(driver.getTraits(driverVersion));
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;
             return new Authenticate(Authenticator.CLASS_NAME);

@@ -79,7 +79,7 @@ public final class CqlServer implements AutoCloseable {
         this.context = new ServerContext(
                 options,
                 database,
-                new StatementDispatcher(processor, options.slowRequestThreshold()),
+                new StatementDispatcher(database, processor, options.slowRequestThreshold()),
                 new Authenticator(database, options.superuser(), processor.getAuditLog()),
                 processor.getAuditLog(),
                 new ConnectionRegistry(),

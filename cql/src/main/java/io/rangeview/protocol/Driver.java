@@ -2,6 +2,7 @@ package io.rangeview.protocol;
 
 import io.rangeview.query.api.DriverTraits;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The drivers whose retries and default timestamps are known. */
 enum Driver {
@@ -11,6 +12,8 @@ enum Driver {
     /** Resends any request to another node when its connection breaks. */
     PYTHON,
     OTHER;
+
+    private static final Pattern PYTHON_VERSION_FROM_3_26 = Pattern.compile("3\\.(2[6-9]|[3-9]\\d)|[4-9]\\.");
 
     /** Returns the driver that sends {@code driverName} as its {@code DRIVER_NAME}. */
     static Driver parseName(String driverName) {
@@ -24,8 +27,14 @@ enum Driver {
         return name.contains("python driver") ? PYTHON : OTHER;
     }
 
-    DriverTraits getTraits() {
-        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON, this == NODE);
+    DriverTraits getTraits(String version) {
+        boolean readsPageMetadata = this == JAVA ? version.startsWith("4.") : this != OTHER;
+        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON, this == NODE, readsPageMetadata);
+    }
+
+    /** Returns whether this {@code DRIVER_VERSION} gives the stream id of a request that timed out to another one. */
+    boolean reusesUnansweredStreamIds(String version) {
+        return this == PYTHON && !PYTHON_VERSION_FROM_3_26.matcher(version).lookingAt();
     }
 
     /** Returns whether its default timestamps increase even if its clock steps back. */

@@ -19,7 +19,7 @@ enum Pacing {
     /** An unlogged batch of such a driver. */
     SHORT_WAIT(1),
     /** A write of a driver with a timeout of at least 10 s. */
-    MEDIUM_WAIT(8),
+    MEDIUM_WAIT(6),
     /** An unlogged batch of the Python driver, as cqlsh's {@code COPY FROM} sends with a timeout of 60 s. */
     LONG_WAIT(50),
     /** A request of a role with a low priority. Only such a request is refused after its wait; the others start. */

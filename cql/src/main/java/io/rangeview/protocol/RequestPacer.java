@@ -14,6 +14,7 @@ import io.rangeview.query.api.QueryResult;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ final class RequestPacer {
             int weight,
             int byteCount,
             long deadlineNanos,
+            BooleanSupplier isOverdue,
             Supplier<CompletableFuture<?>> starter,
             CompletableFuture<CompletableFuture<?>> outcome) {}
 
@@ -81,9 +83,17 @@ final class RequestPacer {
         this.dutyCycle = new DutyCycle(channel.eventLoop(), activity, this::startWaitingRequests);
     }
 
-    /** Calls {@code starter}, which must not throw, now or later, and returns its outcome or a refusal. */
+    /**
+     * Calls {@code starter}, which must not throw, now or later, and returns its outcome or a refusal.
+     *
+     * @param isOverdue whether the client has shown a timeout that ends the request's wait before its deadline
+     */
     CompletableFuture<?> submitRequest(
-            Pacing pacing, Message request, int bodyLength, Supplier<CompletableFuture<?>> starter) {
+            Pacing pacing,
+            Message request,
+            int bodyLength,
+            BooleanSupplier isOverdue,
+            Supplier<CompletableFuture<?>> starter) {
         if (pacing == Pacing.EXEMPT) {
             return starter.get();
         }
@@ -108,6 +118,7 @@ final class RequestPacer {
                 weight,
                 byteCount,
                 getTimeNanos() + pacing.getMaxWaitNanos(),
+                isOverdue,
                 starter,
                 new CompletableFuture<>());
         boolean exceedsMemory = !memory.hasRoomFor(byteCount);
@@ -173,6 +184,9 @@ final class RequestPacer {
             if (!channel.isActive()) {
                 // The driver may have resent the request to another node.
                 releaseFirstRequest("the connection is closed");
+            } else if (request.isOverdue().getAsBoolean()) {
+                releaseFirstRequest(
+                        "the request has waited for half of the client's timeout; send fewer requests at once");
             } else if (hasRoom(request.pacing())) {
                 releaseFirstRequest(null);
             } else if (getTimeNanos() - request.deadlineNanos() < 0) {

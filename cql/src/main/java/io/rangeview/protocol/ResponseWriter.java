@@ -94,15 +94,23 @@ final class ResponseWriter {
 
     /** Returns true, or writes the refusal. */
     private boolean admitResponse(int streamId, Message request, int byteCount) {
+        Message refusal = findRefusal(request, byteCount);
+        if (refusal != null) {
+            writeMessage(streamId, refusal);
+        }
+        return refusal == null;
+    }
+
+    /** Returns the error that replaces a result of {@code byteCount} bytes, or null if there is room for that. */
+    @Nullable
+    Message findRefusal(Message request, int byteCount) {
         if (usage.getResponseBytes() + byteCount <= GUARANTEED_RESPONSE_BYTES) {
-            return true;
+            return null;
         }
         String reachedLimit = usage.findReachedResponseLimit();
-        if (reachedLimit == null || (byteCount <= APPLIED_RESULT_BYTES && !statements.isReadOnly(request))) {
-            return true;
-        }
-        writeMessage(streamId, ErrorResponses.createOverloaded(reachedLimit));
-        return false;
+        return reachedLimit == null || (byteCount <= APPLIED_RESULT_BYTES && !statements.isReadOnly(request))
+                ? null
+                : ErrorResponses.createOverloaded(reachedLimit);
     }
 
     private static Message convertSchemaChange(QueryResult.SchemaChange change) {

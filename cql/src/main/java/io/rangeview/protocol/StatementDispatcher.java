@@ -5,6 +5,8 @@ import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Prepare;
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.coordinator.Database;
 import io.rangeview.query.QueryProcessor;
 import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.api.BatchRequest;
@@ -36,12 +38,14 @@ final class StatementDispatcher {
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_LOGGED_BATCH_ENTRIES = 5;
 
+    private final Database database;
     private final QueryProcessor processor;
     private final SlowRequestLog slowRequestLog;
     private final LogThrottle refusalThrottle = new LogThrottle(new SystemClock(), 1, LOG_INTERVAL);
     private final LogThrottle internalErrorThrottle = new LogThrottle(new SystemClock(), 1, LOG_INTERVAL);
 
-    StatementDispatcher(QueryProcessor processor, Duration slowRequestThreshold) {
+    StatementDispatcher(Database database, QueryProcessor processor, Duration slowRequestThreshold) {
+        this.database = database;
         this.processor = processor;
         this.slowRequestLog = new SlowRequestLog(slowRequestThreshold, new SystemClock());
     }
@@ -136,9 +140,14 @@ final class StatementDispatcher {
 
     private CompletableFuture<?> executeStatement(StatementRequest statement, ClientState client) {
         checkConsistency(statement.consistency);
-        return statement.text == null
-                ? processor.executePrepared(statement.preparedId, statement.options, client)
-                : processor.executeQuery(statement.text, statement.options, client);
+        boolean needsConstantColumns = !client.driverTraits().readsPageMetadata()
+                && database.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
+        return PageColumnCheck.readPage(
+                statement.options,
+                needsConstantColumns,
+                options -> statement.text == null
+                        ? processor.executePrepared(statement.preparedId, options, client)
+                        : processor.executeQuery(statement.text, options, client));
     }
 
     private CompletableFuture<?> executeBatch(Batch batch, ClientState client) {

@@ -26,6 +26,7 @@ final class RequestPacerTest {
     private final List<CompletableFuture<Void>> executions = new ArrayList<>();
     private final List<Integer> startedIndexes = new ArrayList<>();
     private boolean isReadingSuspended;
+    private boolean isOverdue;
     private final RequestPacer pacer = new RequestPacer(
             channel, new FakeDatabase(null).createNodeView(1), activity, memory, isFull -> isReadingSuspended = isFull);
 
@@ -91,6 +92,17 @@ final class RequestPacerTest {
     }
 
     @Test
+    void refusesAnOverdueRequestBeforeItsDeadline() {
+        submitRequests(Pacing.LONG_WAIT, WINDOW_SIZE + 1);
+
+        isOverdue = true;
+        advanceMillis(1_000);
+
+        assertThat(startedIndexes).hasSize(WINDOW_SIZE);
+        assertThat(outcomes.getLast().exceptionNow()).hasMessageContaining("half of the client's timeout");
+    }
+
+    @Test
     void suspendsReadingBeforeTheMemoryIsFull() {
         submitRequests(Pacing.LONG_WAIT, WINDOW_SIZE + QUEUE_CAPACITY / 2 + 1);
         assertThat(isReadingSuspended).isTrue();
@@ -148,7 +160,7 @@ final class RequestPacerTest {
     private void submitRequests(Pacing pacing, int count) {
         for (int number = 0; number < count; number++) {
             int index = outcomes.size();
-            outcomes.add(pacer.submitRequest(pacing, Options.INSTANCE, 0, () -> {
+            outcomes.add(pacer.submitRequest(pacing, Options.INSTANCE, 0, () -> isOverdue, () -> {
                 startedIndexes.add(index);
                 executions.add(new CompletableFuture<>());
                 return executions.getLast();

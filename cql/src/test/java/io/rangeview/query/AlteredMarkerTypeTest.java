@@ -94,7 +94,7 @@ class AlteredMarkerTypeTest {
         Attempt attempt = new Attempt(1, 0, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE);
         RequestOrigin origin = new RequestOrigin(IssueTime.UNKNOWN, 0, 0, 0, attempt, Schema.EMPTY);
         fixture.client = fixture.client
-                .withDriverTraits(new DriverTraits(true, true, true))
+                .withDriverTraits(new DriverTraits(true, true, true, true))
                 .withOrigin(origin);
 
         assertThatThrownBy(() -> fixture.executePrepared(statement, SIZE)).isInstanceOf(QueryException.Challenge.class);
@@ -167,6 +167,6 @@ class AlteredMarkerTypeTest {
     private void useClient(long writerId) {
         fixture.client = new ClientState("library", writerId, null)
                 .withSuperuser("admin")
-                .withDriverTraits(new DriverTraits(true, true, false));
+                .withDriverTraits(new DriverTraits(true, true, false, true));
     }
 }

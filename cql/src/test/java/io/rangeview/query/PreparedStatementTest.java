@@ -165,7 +165,7 @@ class PreparedStatementTest {
 
     @Test
     void refusesAnOldStatementOfAKnownDriverAfterAnotherClientPreparedItForOtherTypes() {
-        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false, false));
+        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false, false, true));
         PreparedStatement insert = fixture.prepareStatement(INSERT);
         fixture.executeQuery("DROP TABLE copies");
         fixture.executeQuery(CREATE_TABLE.replace("copy int", "copy float"));
@@ -186,7 +186,7 @@ class PreparedStatementTest {
     void keepsTheIdOfAKnownDriverAcrossAddedColumnsAndFieldsButNotAcrossANewType() {
         String select = "SELECT * FROM sized WHERE size = ? ALLOW FILTERING";
         String createTable = "CREATE TABLE sized (id int PRIMARY KEY, size frozen<size>)";
-        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false, false));
+        fixture.client = fixture.client.withDriverTraits(new DriverTraits(true, false, false, true));
         List.of("CREATE TYPE size (width int)", createTable).forEach(fixture::executeQuery);
         byte[] id = fixture.prepareStatement(select).id();
 

@@ -1,0 +1,298 @@
+package io.rangeview.protocol;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.rangeview.protocol.codec.FrameHeader;
+import io.rangeview.query.api.QueryOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a response from reaching another request than its own. The Python driver before 3.26 gives the stream id of a request that
+ * timed out to a later one, and takes any response with that id for the later one's. Confined to the connection's event loop.
+ *
+ * <p>Invariant: no response is written once its id has arrived again, or while the driver may be about to reuse it. The protocol does
+ * not carry the timeout, so the guard assumes the driver's default, and also the shortest one that it has recently seen expire.
+ * From 80% of either, a response is held until that timeout is well over, and the client has stopped sending or has used
+ * each of its free ids. A client that still waits then has a longer timeout, as cqlsh has.
+ */
+final class LateResponseGuard {
+    private static final long DEFAULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** By how much a busy driver may be late with a timeout. */
+    private static final long TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Prevents overflows with arbitrary timestamps. */
+    private static final long MAX_DELAY_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    private static final long OBSERVATION_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** One check could directly follow a pause of this process, before the socket is read. */
+    private static final int REQUIRED_IDLE_CHECK_COUNT = 2;
+
+    /** The driver starts with this many free ids, uses them in turn, and adds one whenever none is free. */
+    private static final int INITIAL_STREAM_ID_COUNT = 300;
+
+    private final Channel channel;
+    private final InFlightUsage usage;
+    private final Int2ObjectHashMap<Request> requestsByStreamId = new Int2ObjectHashMap<>();
+    private final List<Request> heldRequests = new ArrayList<>(0);
+    private boolean isEnabled;
+    private boolean isCheckScheduled;
+    private int idleCheckCount;
+    private int streamIdCount = INITIAL_STREAM_ID_COUNT;
+    private long arrivalCount;
+    private long latestTimestampMicros = QueryOptions.NO_TIMESTAMP;
+    private @Nullable Request latestRequest;
+    private long observedTimeoutNanos;
+    private long observationNanos;
+
+    /**
+     * The least difference between an arrival and its timestamp, which stands for no delay. Unlike that of {@link ClientClock}, it does
+     * not follow a lasting backlog. It is measured again when a request that seemed late has outlasted every timeout.
+     */
+    private long minOffsetMicros = Long.MAX_VALUE;
+
+    /** The latest request with one stream id. */
+    private static final class Request {
+        final FrameHeader header;
+        final long arrivalNanos;
+
+        /** The age at which the preceding request with this id was answered. */
+        final long precedingAgeNanos;
+
+        /** The driver timestamp that shows when it was sent, if there is one. */
+        long timestampMicros;
+
+        long responseAgeNanos;
+        boolean isFinished;
+
+        @Nullable
+        Runnable heldWriter;
+
+        int heldBytes;
+
+        /** The timeout after which the client sent the request that had the number {@link #rotationStartCount}. */
+        long rotationTimeoutNanos;
+
+        long rotationStartCount;
+
+        Request(FrameHeader header, long arrivalNanos, long precedingAgeNanos, long timestampMicros) {
+            this.header = header;
+            this.arrivalNanos = arrivalNanos;
+            this.precedingAgeNanos = precedingAgeNanos;
+            this.timestampMicros = timestampMicros;
+        }
+    }
+
+    LateResponseGuard(Channel channel, InFlightUsage usage) {
+        this.channel = channel;
+        this.usage = usage;
+    }
+
+    /** Until this call, every response is written at once. */
+    void enableChecks() {
+        isEnabled = true;
+        // After a partition, the kernel would deliver a response of any age.
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int)
+                TimeUnit.NANOSECONDS.toMillis(getLateAgeNanos(DEFAULT_TIMEOUT_NANOS)));
+    }
+
+    /** Records the header of a request, and abandons an unanswered one with its id. */
+    void recordStreamId(int streamId) {
+        if (!isEnabled) {
+            return;
+        }
+        idleCheckCount = 0;
+        streamIdCount = Math.max(streamIdCount, streamId + 1);
+        Request request = requestsByStreamId.get(streamId);
+        if (request != null && !request.isFinished) {
+            long timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, getAgeNanos(request));
+            long earlierTimeoutNanos = getObservedTimeoutNanos();
+            if (earlierTimeoutNanos == 0 || timeoutNanos <= earlierTimeoutNanos) {
+                observedTimeoutNanos = timeoutNanos;
+                observationNanos = getTimeNanos();
+            }
+            finishRequest(request);
+        }
+    }
+
+    /** @param timestampMicros the driver's, or {@link QueryOptions#NO_TIMESTAMP} if the request has none that shows when it was sent */
+    void addRequest(FrameHeader header, long timestampMicros) {
+        if (!isEnabled) {
+            return;
+        }
+        long nowNanos = getTimeNanos();
+        long sendMicros = QueryOptions.NO_TIMESTAMP;
+        if (timestampMicros != QueryOptions.NO_TIMESTAMP) {
+            // A generator that repeats its value is no clock.
+            sendMicros = timestampMicros == latestTimestampMicros ? QueryOptions.NO_TIMESTAMP : timestampMicros;
+            latestTimestampMicros = timestampMicros;
+            long offsetMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos) - timestampMicros;
+            minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
+        } else if (latestRequest != null && nowNanos - latestRequest.arrivalNanos < CHECK_INTERVAL_NANOS) {
+            // The requests of one burst share their delay.
+            sendMicros = latestRequest.timestampMicros;
+        }
+        Request precedingRequest = requestsByStreamId.get(header.streamId());
+        Request request = new Request(
+                header, nowNanos, precedingRequest == null ? 0 : precedingRequest.responseAgeNanos, sendMicros);
+        requestsByStreamId.put(header.streamId(), request);
+        arrivalCount++;
+        if (timestampMicros != QueryOptions.NO_TIMESTAMP || sendMicros == QueryOptions.NO_TIMESTAMP) {
+            latestRequest = request;
+        }
+    }
+
+    /**
+     * Returns whether a request that has not started should be refused now, because its answer could not arrive within a
+     * timeout that this client has. A request that may have received its predecessor's response is never refused.
+     */
+    boolean isOverdue(FrameHeader header) {
+        long timeoutNanos = isEnabled ? getObservedTimeoutNanos() : 0;
+        if (timeoutNanos == 0) {
+            return false;
+        }
+        Request request = findRequest(header);
+        return request == null
+                || (request.precedingAgeNanos < getLateAgeNanos(timeoutNanos)
+                        && getAgeNanos(request) >= timeoutNanos / 2);
+    }
+
+    /** Returns whether {@link #submitResponse} would now hold the response. */
+    boolean isLate(FrameHeader header) {
+        Request request = isEnabled ? findRequest(header) : null;
+        return request != null && !request.isFinished && findNearTimeoutNanos(getAgeNanos(request)) != 0;
+    }
+
+    /**
+     * Runs {@code writer} now, later or never.
+     *
+     * @param byteCount counts as unsent while the response is held
+     */
+    void submitResponse(FrameHeader header, int byteCount, Runnable writer) {
+        if (!isEnabled) {
+            writer.run();
+            return;
+        }
+        Request request = findRequest(header);
+        if (request == null || request.isFinished) {
+            return;
+        }
+        if (!isLate(header)) {
+            writeResponse(request, writer);
+            return;
+        }
+        request.heldWriter = writer;
+        request.heldBytes = byteCount;
+        usage.addResponseBytes(byteCount);
+        heldRequests.add(request);
+        scheduleCheck();
+    }
+
+    /** Call this when the channel has closed. */
+    void discardResponses() {
+        requestsByStreamId.values().forEach(this::finishRequest);
+    }
+
+    private void checkHeldResponses() {
+        isCheckScheduled = false;
+        idleCheckCount = channel.config().isAutoRead() ? idleCheckCount + 1 : 0;
+        for (Request request : List.copyOf(heldRequests)) {
+            Runnable writer = request.heldWriter;
+            if (writer != null && mayRelease(request)) {
+                writeResponse(request, writer);
+            }
+        }
+        heldRequests.removeIf(request -> request.isFinished);
+        if (heldRequests.isEmpty()) {
+            if (idleCheckCount > REQUIRED_IDLE_CHECK_COUNT && getObservedTimeoutNanos() == 0) {
+                minOffsetMicros = Long.MAX_VALUE;
+            }
+            idleCheckCount = 0;
+        }
+        scheduleCheck();
+    }
+
+    private boolean mayRelease(Request request) {
+        long ageNanos = getAgeNanos(request);
+        long timeoutNanos = findNearTimeoutNanos(ageNanos);
+        if (timeoutNanos == 0) {
+            return true;
+        }
+        long minAgeNanos = timeoutNanos + TIMER_DELAY_NANOS;
+        if (request.rotationTimeoutNanos != timeoutNanos
+                && latestRequest != null
+                && ageNanos - getAgeNanos(latestRequest) >= minAgeNanos) {
+            request.rotationTimeoutNanos = timeoutNanos;
+            request.rotationStartCount = arrivalCount;
+        }
+        boolean hasUsedAllFreeIds = request.rotationTimeoutNanos == timeoutNanos
+                && arrivalCount - request.rotationStartCount >= streamIdCount;
+        return ageNanos >= minAgeNanos && (hasUsedAllFreeIds || idleCheckCount > REQUIRED_IDLE_CHECK_COUNT);
+    }
+
+    /** Returns the longest assumed timeout that a request of this age has almost or fully reached, or 0. */
+    private long findNearTimeoutNanos(long ageNanos) {
+        long observedNanos = getObservedTimeoutNanos();
+        return Math.max(
+                ageNanos >= getLateAgeNanos(DEFAULT_TIMEOUT_NANOS) ? DEFAULT_TIMEOUT_NANOS : 0,
+                ageNanos >= getLateAgeNanos(observedNanos) ? observedNanos : 0);
+    }
+
+    private static long getLateAgeNanos(long timeoutNanos) {
+        return timeoutNanos * 4 / 5;
+    }
+
+    private long getObservedTimeoutNanos() {
+        return observedTimeoutNanos != 0 && getTimeNanos() - observationNanos < OBSERVATION_RETENTION_NANOS
+                ? observedTimeoutNanos
+                : 0;
+    }
+
+    /** Includes the time in the network and the socket, if the timestamp shows it. */
+    private long getAgeNanos(Request request) {
+        long ageNanos = getTimeNanos() - request.arrivalNanos;
+        if (request.timestampMicros == QueryOptions.NO_TIMESTAMP || minOffsetMicros == Long.MAX_VALUE) {
+            return ageNanos;
+        }
+        long delayMicros =
+                TimeUnit.NANOSECONDS.toMicros(request.arrivalNanos) - request.timestampMicros - minOffsetMicros;
+        return ageNanos + TimeUnit.MICROSECONDS.toNanos(Math.clamp(delayMicros, 0, MAX_DELAY_MICROS));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two requests can have equal headers.
+    private @Nullable Request findRequest(FrameHeader header) {
+        Request request = requestsByStreamId.get(header.streamId());
+        return request != null && request.header == header ? request : null;
+    }
+
+    private void writeResponse(Request request, Runnable writer) {
+        request.responseAgeNanos = getAgeNanos(request);
+        finishRequest(request);
+        writer.run();
+    }
+
+    private void finishRequest(Request request) {
+        usage.addResponseBytes(-request.heldBytes);
+        request.heldBytes = 0;
+        request.heldWriter = null;
+        request.isFinished = true;
+    }
+
+    private void scheduleCheck() {
+        if (!isCheckScheduled && !heldRequests.isEmpty()) {
+            isCheckScheduled = true;
+            var _ = channel.eventLoop().schedule(this::checkHeldResponses, CHECK_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private long getTimeNanos() {
+        return channel.eventLoop().ticker().nanoTime();
+    }
+}

@@ -1,0 +1,189 @@
+package io.rangeview.protocol;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.rangeview.protocol.codec.FrameHeader;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class LateResponseGuardTest {
+    private static final CqlLimits LIMITS = CqlLimits.createForHeap(1 << 30);
+    private static final int RESULT_BYTES = 1000;
+
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final InFlightUsage usage = InFlightUsage.createForNode(LIMITS).createForConnection(LIMITS);
+    private final List<String> writtenResponses = new ArrayList<>();
+    private long clientMicros = 1_000_000_000;
+    private final LateResponseGuard guard = new LateResponseGuard(channel, usage);
+
+    @BeforeEach
+    void enableGuard() {
+        channel.freezeTime();
+        guard.enableChecks();
+        guard.submitResponse(sendRequest(0, 0), 0, () -> {});
+    }
+
+    @Test
+    void writesATimelyResponseAtOnce() {
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(7_900);
+
+        answerRequest(request, "timely");
+
+        assertThat(writtenResponses).containsExactly("timely");
+    }
+
+    @Test
+    void omitsAHeldResponseWhoseIdArrivesAgain() {
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(9_900);
+        answerRequest(request, "late");
+        assertThat(usage.getResponseBytes()).isEqualTo(RESULT_BYTES);
+        advanceMillis(200);
+
+        answerRequest(sendRequest(1, 0), "timely");
+        advanceMillis(20_000);
+
+        assertThat(writtenResponses).containsExactly("timely");
+        assertThat(usage.getResponseBytes()).isZero();
+    }
+
+    @Test
+    void answersAClientWithALongerTimeoutOnceTheDefaultOneIsOver() {
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(8_000);
+        answerRequest(request, "late");
+
+        advanceMillis(3_900);
+        assertThat(writtenResponses).isEmpty();
+        advanceMillis(100);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void answersABusyClientOnlyAfterItHasUsedEachFreeId() {
+        FrameHeader request = sendRequest(0, 0);
+        advanceMillis(15_000);
+        answerRequest(request, "late");
+
+        sendAnsweredRequests(299);
+        assertThat(writtenResponses).isEmpty();
+        sendAnsweredRequests(30);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void holdsTheResponseToARequestThatWaitedInTheSocket() {
+        answerRequest(sendRequest(1, 15_000), "late");
+
+        answerRequest(sendRequest(1, 1_000), "timely");
+        advanceMillis(20_000);
+
+        assertThat(writtenResponses).containsExactly("timely");
+    }
+
+    @Test
+    void doesNotTakeALastingBacklogForTheClientsClock() {
+        for (int second = 0; second < 60; second++) {
+            guard.submitResponse(sendRequest(1, 7_000), 0, () -> {});
+            advanceMillis(1_000);
+        }
+
+        assertThat(guard.isLate(sendRequest(1, 9_000))).isTrue();
+    }
+
+    @Test
+    void holdsOnlyOneResponseAfterABackwardStepOfTheClientsClock() {
+        answerRequest(sendRequest(1, 3_600_000), "first");
+        advanceMillis(300);
+
+        answerRequest(sendRequest(1, 3_600_000), "second");
+
+        assertThat(writtenResponses).containsExactly("first", "second");
+    }
+
+    @Test
+    void holdsResponsesWhileTheSocketIsNotRead() {
+        channel.config().setAutoRead(false);
+        answerRequest(sendRequest(1, 15_000), "late");
+
+        advanceMillis(5_000);
+        assertThat(writtenResponses).isEmpty();
+        channel.config().setAutoRead(true);
+        advanceMillis(300);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void usesAShorterTimeoutForAMinuteAfterItHasExpired() {
+        sendRequest(1, 0);
+        advanceMillis(2_000);
+        FrameHeader request = sendRequest(1, 0);
+
+        assertThat(guard.isOverdue(request)).isFalse();
+        advanceMillis(1_000);
+        assertThat(guard.isOverdue(request)).isTrue();
+        assertThat(guard.isLate(request)).isFalse();
+        advanceMillis(600);
+        assertThat(guard.isLate(request)).isTrue();
+
+        advanceMillis(60_000);
+        assertThat(guard.isLate(sendRequest(2, 1_900))).isFalse();
+    }
+
+    @Test
+    void runsARequestThatMayHaveReceivedItsPredecessorsResponse() {
+        FrameHeader predecessor = sendRequest(1, 0);
+        sendRequest(2, 0);
+        advanceMillis(2_000);
+        answerRequest(predecessor, "in transit at the timeout");
+        FrameHeader request = sendRequest(1, 0);
+        sendRequest(2, 0);
+
+        advanceMillis(1_500);
+
+        assertThat(guard.isOverdue(request)).isFalse();
+    }
+
+    @Test
+    void releasesTheMemoryOfAClosedConnection() {
+        answerRequest(sendRequest(1, 9_000), "late");
+
+        guard.discardResponses();
+
+        assertThat(usage.getResponseBytes()).isZero();
+        assertThat(writtenResponses).isEmpty();
+    }
+
+    /** Sends one request every 10 ms. */
+    private void sendAnsweredRequests(int count) {
+        for (int index = 0; index < count; index++) {
+            guard.submitResponse(sendRequest(1 + index % 299, 0), 0, () -> {});
+            advanceMillis(10);
+        }
+    }
+
+    private FrameHeader sendRequest(int streamId, int delayMillis) {
+        FrameHeader header = new FrameHeader(4, 0, streamId, Opcode.EXECUTE, 0);
+        guard.recordStreamId(streamId);
+        guard.addRequest(header, ++clientMicros - MILLISECONDS.toMicros(delayMillis));
+        return header;
+    }
+
+    private void answerRequest(FrameHeader header, String response) {
+        guard.submitResponse(header, RESULT_BYTES, () -> writtenResponses.add(response));
+    }
+
+    private void advanceMillis(int millis) {
+        for (int step = 0; step < millis / 10; step++) {
+            clientMicros += MILLISECONDS.toMicros(10);
+            channel.advanceTimeBy(10, MILLISECONDS);
+            channel.runPendingTasks();
+        }
+    }
+}

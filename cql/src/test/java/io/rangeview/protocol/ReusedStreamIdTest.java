@@ -1,0 +1,51 @@
+package io.rangeview.protocol;
+
+import static io.rangeview.protocol.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.Supported;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ReusedStreamIdTest {
+    @Test
+    void doesNotAcknowledgeAWriteWithTheResponseToOneThatTimedOut() throws IOException {
+        var firstWrite = new CompletableFuture<Void>();
+        var secondWrite = new CompletableFuture<Void>();
+        try (var cluster = new TestCluster(1);
+                var client = new RawClient(cluster.getAddress(1))) {
+            client.exchangeMessage(
+                    new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver", "DRIVER_VERSION", "3.25.0")));
+            cluster.database.writeHandler = _ -> cluster.database.writes.size() <= 1 ? firstWrite : secondWrite;
+            for (int id = 1; id <= 2; id++) {
+                client.sendRequest(7, new Query("INSERT INTO shop.items (id, position) VALUES (" + id + ", 1)"));
+                int writeCount = id;
+                waitUntil("the write starts", () -> cluster.database.writes.size() == writeCount);
+            }
+
+            firstWrite.complete(null);
+            waitUntil("the first write ends", () -> cluster.getServer(1).getInFlightRequestCount() == 1);
+
+            assertThat(client.exchangeMessage(Options.INSTANCE))
+                    .as("the next response")
+                    .isInstanceOf(Supported.class);
+            secondWrite.complete(null);
+            assertThat(client.readFrame().streamId).isEqualTo(7);
+        } finally {
+            secondWrite.complete(null);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3.25.0, true", "3.9.0, true", "'', true", "3.26.0, false", "3.29.2, false", "3.30.0, false"})
+    void knowsWhichPythonDriversReuseIds(String version, boolean expected) {
+        assertThat(Driver.PYTHON.reusesUnansweredStreamIds(version)).isEqualTo(expected);
+    }
+}
