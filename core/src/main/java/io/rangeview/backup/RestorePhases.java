@@ -94,7 +94,7 @@ record RestorePhases(Driver driver) {
             var command = new MetadataCommand.PublishRestore(
                     driver.job().id(),
                     new MetadataCommand.UpdateSchema(oldVersion, schema),
-                    driver.getOptions().table() == null ? source.listRoles(schema) : List.of());
+                    driver.getOptions().table() == null ? source.listRoles(metadata.schema(), schema) : List.of());
             return driver.steps()
                     .awaitResult(driver.getDatabase().submitRoleCommand(command))
                     .thenCompose(result -> driver.refreshMetadata().thenApply(newMetadata -> {

@@ -51,11 +51,16 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         return cuts.isEmpty() ? null : cuts.get(range);
     }
 
-    /** Omits the grants on views that {@code restoredSchema} lacks, because a later table of the same name would inherit them. */
-    List<Role> listRoles(Schema restoredSchema) {
+    /**
+     * Keeps a grant only on what the restore brings: a keyspace of the backup, or a table or view that it adds to {@code oldSchema}.
+     * Any other would apply to an unrelated resource of the same name, now or later.
+     */
+    List<Role> listRoles(Schema oldSchema, Schema restoredSchema) {
         return roles.stream()
                 .map(role -> role.withGrants(role.grants().stream()
-                        .filter(grant -> grant.table() == null || grant.hasResourceIn(restoredSchema))
+                        .filter(grant -> grant.table() == null
+                                ? grant.hasResourceIn(schema)
+                                : grant.hasResourceIn(restoredSchema) && !grant.hasResourceIn(oldSchema))
                         .toList()))
                 .toList();
     }

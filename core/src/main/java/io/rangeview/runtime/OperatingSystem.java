@@ -22,6 +22,15 @@ public final class OperatingSystem {
         return readStatusField("VmRSS") << 10;
     }
 
+    /** Lets only the owner access the files and directories that this process creates from now on, also in native code. */
+    public static void restrictNewFilesToOwner() {
+        try {
+            var _ = (int) findFunction("umask", ValueLayout.JAVA_INT).invokeExact(0b000_111_111);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call umask", failure);
+        }
+    }
+
     /** Returns 0 if the kernel does not report the field. */
     static long readStatusField(String name) throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()

@@ -250,6 +250,36 @@ class RevocationTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatIsBeingRemovedRenewsNoLeaseAfterAnAcknowledgedDrop(boolean doesMemberKnowOfRemoval) {
+        SimulatedCluster cluster = createClusterWithRole(5);
+        cluster.killNode(3);
+        cluster.getSimulator().runFor(Duration.ofSeconds(8));
+        if (doesMemberKnowOfRemoval) {
+            removeNodes(cluster, List.of(3));
+            cluster.waitUntil(
+                    "node 4 knows of the removal",
+                    () -> cluster.getNode(4).getMetadata().members().stream().anyMatch(Member::isDiskLost));
+        }
+        partitionNodes(cluster, List.of(0, 1, 2), List.of(3, 4));
+        if (!doesMemberKnowOfRemoval) {
+            removeNodes(cluster, List.of(3));
+        }
+        cluster.restartNode(3);
+        MetadataService service = cluster.getNode(0).getService();
+        cluster.getSimulator().runFor(Duration.ofSeconds(10));
+
+        cluster.waitForResult(service.submit(new MetadataCommand.DropRole(ROLE_NAME)));
+        boolean isAcknowledged =
+                cluster.waitForResult(service.awaitRolesOnAllNodes().handle((_, failure) -> failure == null));
+
+        assertThat(honoursRole(cluster.getNode(4))).as("has a lease").isEqualTo(!doesMemberKnowOfRemoval);
+        assertThat(isAcknowledged && honoursRole(cluster.getNode(4)))
+                .as("honours the role after an acknowledged drop")
+                .isFalse();
+    }
+
     @Test
     void restartedPeersWaitForALeaseFromBeforeMaxStalenessWasLowered() {
         SimulatedCluster cluster = createClusterWithRole(3);

@@ -82,7 +82,7 @@ record BatchBinder(
         if (write instanceof WriteStatement.Merge merge && merge.isChunk()) {
             throw createInvalid("a batch cannot hold MERGE with CHUNK");
         }
-        authorizer.checkAccess(write, client);
+        authorizer.checkAccess(write, client, metadata);
         reservation.addBytes(PlanSizes.estimatePlanBytes(statement, metadata.schema())
                 + PlanSizes.estimateOperationBytes(write, metadata.schema()));
         return (WritePlan) cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());

@@ -38,6 +38,7 @@ import io.rangeview.query.write.OmittedFieldCheck;
 import io.rangeview.request.RequestException;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;
+import io.rangeview.schema.Table;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
@@ -193,7 +194,7 @@ public final class QueryProcessor {
     private CompletableFuture<PreparedStatement> prepareOnce(
             String text, ParsedStatement parsedStatement, ClientState client) {
         ClusterMetadata metadata = database.getMetadata();
-        authorizer.checkAccess(parsedStatement.statement(), client);
+        authorizer.checkAccess(parsedStatement.statement(), client, metadata);
         UUID textHash = PreparedIds.hashText(text, parsedStatement.impliedKeyspace());
         CachedStatement statement = new CachedStatement(parsedStatement, textHash);
         PlanMemory.Reservation planReservation = reservePlanMemory(statement, metadata);
@@ -236,9 +237,13 @@ public final class QueryProcessor {
             ClientState client,
             @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
-        authorizer.checkAccess(statement.getParsedStatement().statement(), client);
+        authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
         return runWithBudget(reservePlanMemory(statement, metadata), (memory, budget) -> {
             Plan plan = cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
+            Table formerView = plan.findFormerView(options);
+            if (formerView != null) {
+                authorizer.checkFormerView(formerView, client, metadata);
+            }
             Scope scope = Scope.bindValues(
                     plan.getVariables(),
                     options,

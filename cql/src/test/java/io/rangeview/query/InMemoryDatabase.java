@@ -83,6 +83,10 @@ final class InMemoryDatabase implements Database {
     int schemaBarrierCount;
     boolean isMetadataGroupDown;
     boolean areRolesConfirmed = true;
+
+    /** Roles that a peer has sent ahead of this node's metadata, if not null. */
+    List<Role> leasedRoles;
+
     boolean canConfirmRoles = true;
     boolean isClockSynchronized = true;
     long timeUncertaintyMicros;
@@ -175,7 +179,8 @@ final class InMemoryDatabase implements Database {
     @Override
     public RoleSnapshot getRoles() {
         return new RoleSnapshot(
-                localMetadata.roles(), areRolesConfirmed ? Duration.ofSeconds(8).toNanos() : 0);
+                leasedRoles != null ? leasedRoles : localMetadata.roles(),
+                areRolesConfirmed ? Duration.ofSeconds(8).toNanos() : 0);
     }
 
     @Override

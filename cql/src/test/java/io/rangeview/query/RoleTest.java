@@ -61,6 +61,48 @@ class RoleTest {
     }
 
     @Test
+    void pagingStateReadsAFormerViewOnlyWithAGrantOnIt() {
+        createLoanViews();
+        fixture.executeQuery("GRANT SELECT ON loans_of TO clerk");
+        byte[] state = fixture.selectPage("SELECT id FROM loans_of", 1, null).pagingState();
+        fixture.executeQuery("ALTER MATERIALIZED VIEW loans_of SWAP WITH own_loans");
+
+        fixture.client = CLERK;
+        assertRefused(() -> fixture.selectPage("SELECT id FROM loans_of", 5, state), Kind.UNAUTHORIZED, "READ");
+
+        executeAs(QueryFixture.SUPERUSER, "GRANT SELECT ON own_loans TO clerk");
+        fixture.client = CLERK;
+        assertThat(fixture.selectPage("SELECT id FROM loans_of", 5, state).rowCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void doesNotUseAGrantWithAnOlderSchema() {
+        createLoanViews();
+        ClusterMetadata oldMetadata = fixture.database.getMetadata();
+        fixture.executeQuery("ALTER MATERIALIZED VIEW loans_of SWAP WITH own_loans");
+        fixture.executeQuery("GRANT SELECT ON loans_of TO clerk");
+        fixture.database.leasedRoles = fixture.database.getMetadata().roles();
+        fixture.database.setLocalMetadata(oldMetadata);
+        fixture.database.isMetadataGroupDown = true;
+
+        assertRefused(() -> executeAs(CLERK, "SELECT id FROM loans_of"), Kind.UNAVAILABLE, "the schema is older than");
+
+        fixture.database.isMetadataGroupDown = false;
+        assertThat(fixture.selectValues("SELECT id FROM loans_of")).containsExactly(1);
+    }
+
+    private void createLoanViews() {
+        fixture.executeQuery("CREATE TABLE loans (id int PRIMARY KEY, reader int)");
+        String select = " AS SELECT * FROM loans WHERE reader ";
+        fixture.executeQuery("CREATE MATERIALIZED VIEW loans_of" + select + "IS NOT NULL PRIMARY KEY (reader, id)");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW own_loans" + select + "= 1 PRIMARY KEY (reader, id)");
+        for (int id = 1; id <= 3; id++) {
+            fixture.executeQuery("INSERT INTO loans (id, reader) VALUES (" + id + ", " + id + ")");
+        }
+    }
+
+    @Test
     void limitsATableGrantToThatTableAndItsViews() {
         fixture.executeQuery("CREATE TABLE loans (id int PRIMARY KEY, reader int)");
         fixture.executeQuery("CREATE MATERIALIZED VIEW by_reader AS SELECT * FROM loans"

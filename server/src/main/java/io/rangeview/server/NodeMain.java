@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.runtime.HugePages;
+import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.ConfigurationFile;
 import io.rangeview.server.config.NodeConfiguration;
@@ -13,6 +14,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        OperatingSystem.restrictNewFilesToOwner();
         // The JDK would hide a peer's new address for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");

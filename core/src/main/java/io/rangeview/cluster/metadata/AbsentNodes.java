@@ -15,12 +15,7 @@ final class AbsentNodes {
 
     /** Omits a node whose address a member has taken, or whose removal was completed over {@code maxAgeNanos} ago. */
     static List<Long> listNodeIds(ClusterMetadata metadata, Clock clock, long maxAgeNanos) {
-        List<Long> nodeIds = new ArrayList<>();
-        for (Member member : metadata.members()) {
-            if (member.isDiskLost() && !isEndpointReused(metadata, member.info())) {
-                nodeIds.add(member.getId());
-            }
-        }
+        List<Long> nodeIds = new ArrayList<>(listMemberIds(metadata));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(clock.getWallClockMicros());
         for (RemovedNode node : metadata.removedNodes()) {
             if (!node.wasAlive()
@@ -31,6 +26,14 @@ final class AbsentNodes {
             }
         }
         return nodeIds;
+    }
+
+    /** Returns those whose removal is not complete. */
+    static List<Long> listMemberIds(ClusterMetadata metadata) {
+        return metadata.members().stream()
+                .filter(member -> member.isDiskLost() && !isEndpointReused(metadata, member.info()))
+                .map(Member::getId)
+                .toList();
     }
 
     private static boolean isEndpointReused(ClusterMetadata metadata, NodeInfo info) {

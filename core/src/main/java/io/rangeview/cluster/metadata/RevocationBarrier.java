@@ -19,6 +19,9 @@ import java.util.concurrent.TimeoutException;
  * <p>All members but one must have that version on disk. The last, absent one must have its roles in memory, or else each
  * {@link RoleLease} that the others had granted to it must have expired. Any later grant carries the new roles.
  * The leases granted to nodes that were removed while unreachable must have expired too.
+ *
+ * <p>Such a node counts as the absent one while it is still a member. Another absent member might not know of its removal, and the
+ * two could renew each other's leases.
  */
 final class RevocationBarrier {
     private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -89,7 +92,8 @@ final class RevocationBarrier {
         if (absentNodeId != ShardRuntime.NO_NODE) {
             leaseEndOffsetNanos =
                     Math.max(leaseEndOffsetNanos, runtime.getNowNanos() - startNanos + report.remainingLeaseNanos());
-        } else if (pendingNodeIds.size() == 1) {
+        } else if (pendingNodeIds.size() == 1
+                && AbsentNodes.listMemberIds(metadata).isEmpty()) {
             absentNodeId = pendingNodeIds.iterator().next();
             pendingNodeIds.clear();
             expectAllReports();

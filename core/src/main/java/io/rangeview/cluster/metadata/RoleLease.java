@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any one peer that reaches a majority of some Raft group grants the lease, and sends its roles if they differ.
  * That needs neither the metadata group nor a disk.
- * It suffices because a {@link RevocationBarrier} passes over at most one member, so every peer of that one has the change.
+ * It suffices because a {@link RevocationBarrier} passes over at most one member, so every peer that this one asks has the change.
  * The only voter of the metadata group needs no lease, because nothing commits without it.
  *
  * <p>The lease runs by every clock that this node can read. If the peers fail to confirm its time, it may have been paused, so its
@@ -171,7 +171,7 @@ final class RoleLease {
             return;
         }
         List<Long> peerIds = transport.getReachablePeers().stream()
-                .filter(peerId -> metadata.findRemovedNode(peerId) == null)
+                .filter(peerId -> metadata.findRemovedNode(peerId) == null && !isRemovedInAbsence(peerId))
                 .toList();
         if (!peerIds.isEmpty()) {
             long peerId = peerIds.get(Math.floorMod(runtime.nodeId() + requestCount++, peerIds.size()));

@@ -12,13 +12,18 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.MemoryBackupStorage;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +66,28 @@ final class RestoredRoleTest {
 
         assertThat(awaitJob(cluster, jobId).state()).isEqualTo(JobState.DONE);
         assertThat(getMetadata(cluster).roles()).as("roles after the restore").isEmpty();
+    }
+
+    @Test
+    void grantOnASkippedViewDoesNotReachATableOfThatName() {
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, WHOLE_BACKUP));
+        var tableGrant = new Grant(Permission.READ, Shipments.KEYSPACE, "shipments");
+        var viewGrant = new Grant(Permission.ADMIN, Shipments.KEYSPACE, DRIVER_VIEW.name());
+        submitCommand(
+                cluster,
+                new MetadataCommand.CreateRole(new Role("viewer", null, List.of(tableGrant, viewGrant), false)));
+        awaitJob(cluster, startJob(cluster, JobKind.BACKUP, new BackupOptions("/other", "first", null, null, false)));
+        submitCommand(cluster, new MetadataCommand.DropRole("viewer"));
+        Schema schema = getMetadata(cluster).schema();
+        Table unrelatedTable = schema.findTable(Shipments.KEYSPACE, "shipments")
+                .withId(schema.nextTableId())
+                .withName(Shipments.KEYSPACE, DRIVER_VIEW.name());
+        changeSchema(cluster, schema.withTables(List.of()));
+        changeSchema(cluster, schema.withTables(List.of(unrelatedTable)));
+
+        awaitJob(cluster, startJob(cluster, JobKind.RESTORE, new BackupOptions("/other", "first", null, null, true)));
+
+        assertThat(getMetadata(cluster).findRole("viewer").grants()).containsExactly(tableGrant);
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Version 3 always has the key time, and a {@link PartitionCursor} after it.
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
- * one of the key ranges that the statement itself selects, and snapshot ids are random. It names its table by id, because a key means
+ * one of the key ranges that the statement itself selects, snapshot ids are random, and a former view that it selects is authorized. It names its table by id, because a key means
  * nothing in a table or view that was created again, perhaps with another key or order.
  *
  * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}

@@ -2,6 +2,7 @@ package io.rangeview.query.read;
 
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
+import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.parse.Statement;
@@ -14,33 +15,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code SELECT} from a base table, a view or a {@link VirtualTable}. */
 public final class SelectPlan implements Plan {
     private final CompiledSelect select;
     private final Plan reader;
+    private final Map<Integer, FormerView> formerViewsById;
+
+    /** @param view with its current name */
+    private record FormerView(Table view, StoredTableReader reader) {}
 
     public SelectPlan(Statement.Select statement, Schema schema, Table table) {
         select = new CompiledSelect(statement, schema, table, true);
-        StoredTableReader currentReader = new StoredTableReader(select);
-        Map<Integer, StoredTableReader> formerReaders = planFormerViews(statement, schema, select);
-        reader = execution -> {
-            byte[] state = formerReaders.isEmpty() ? null : execution.options().pagingState();
-            return (state == null
-                            ? currentReader
-                            : formerReaders.getOrDefault(PagingState.peekTableId(state), currentReader))
-                    .readPage(execution);
-        };
+        reader = new StoredTableReader(select)::readPage;
+        formerViewsById = planFormerViews(statement, schema, select);
     }
 
     public SelectPlan(Statement.Select statement, VirtualTable table) {
         select = new CompiledSelect(statement, Schema.EMPTY, table.getTable(), false);
         reader = new VirtualTableReader(select, table)::readPage;
+        formerViewsById = Map.of();
     }
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
-        return reader.executeStatement(execution);
+        FormerView former = findPagedView(execution.options());
+        return former == null
+                ? reader.executeStatement(execution)
+                : former.reader().readPage(execution);
+    }
+
+    @Override
+    public @Nullable Table findFormerView(QueryOptions options) {
+        FormerView former = findPagedView(options);
+        return former == null ? null : former.view();
+    }
+
+    private @Nullable FormerView findPagedView(QueryOptions options) {
+        byte[] state = formerViewsById.isEmpty() ? null : options.pagingState();
+        return state == null ? null : formerViewsById.get(PagingState.peekTableId(state));
     }
 
     @Override
@@ -67,19 +81,19 @@ public final class SelectPlan implements Plan {
      * Returns, by view id, the readers of the views that had the statement's view's name until their last rename. A position means nothing
      * in another view, so a paged read ends in the view where it began. Its client may decode rows by the current result columns.
      */
-    private static Map<Integer, StoredTableReader> planFormerViews(
+    private static Map<Integer, FormerView> planFormerViews(
             Statement.Select statement, Schema schema, CompiledSelect select) {
         if (select.baseTable == null) {
             return Map.of();
         }
-        Map<Integer, StoredTableReader> readers = new HashMap<>();
+        Map<Integer, FormerView> readers = new HashMap<>();
         for (Table view : schema.getViewsOf(select.baseTable.id())) {
             if (select.table.name().equals(Objects.requireNonNull(view.view()).formerName())) {
                 try {
                     CompiledSelect formerSelect = new CompiledSelect(
                             statement, schema, view.withName(view.keyspace(), select.table.name()), true);
                     if (formerSelect.selection.columns().equals(select.selection.columns())) {
-                        readers.put(view.id(), new StoredTableReader(formerSelect));
+                        readers.put(view.id(), new FormerView(view, new StoredTableReader(formerSelect)));
                     }
                 } catch (QueryException _) {
                     // The statement is invalid on that view, so no paged read of it began there.

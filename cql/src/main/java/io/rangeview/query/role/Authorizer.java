@@ -1,5 +1,6 @@
 package io.rangeview.query.role;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
@@ -14,6 +15,7 @@ import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Table;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Checks a client's role against the node's confirmed roles, so that a revocation also applies to open connections and
  * prepared statements.
  *
+ * <p>Invariant: the table or view that a statement reaches is the one that was authorized. A grant has only a name, and the confirmed
+ * roles can be newer than the schema. So the role must also have the grant in the metadata by which the statement is planned.
+ *
  * @param publicKeyspaces the keyspaces that every role can read
  */
 public record Authorizer(Database database, boolean isLoginRequired, Set<String> publicKeyspaces) {
-    /** Throws unless {@code client} may execute {@code statement}. */
-    public void checkAccess(Statement statement, ClientState client) {
+    /** Throws unless {@code client} may execute {@code statement}, as it is planned by {@code metadata}. */
+    public void checkAccess(Statement statement, ClientState client, ClusterMetadata metadata) {
         if (!isLoginRequired || client.isSuperuser()) {
             return;
         }
@@ -35,11 +40,18 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
             case Statement.Use _, Statement.Describe _ -> {}
             case Statement.Select select
             when publicKeyspaces.contains(select.table().keyspace()) -> {}
-            case Statement.Select select -> checkRead(role, select.table());
-            case WriteStatement write -> checkWrite(role, write);
-            case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write));
-            case SchemaStatement change -> checkGrant(role, getRequiredGrant(change));
-            case RoleStatement change -> checkGrant(role, findRequiredGrant(change, client));
+            case Statement.Select select -> checkRead(role, createGrant(Permission.READ, select.table()), metadata);
+            case WriteStatement write -> checkWrite(role, write, metadata);
+            case BatchStatement batch -> batch.statements().forEach(write -> checkWrite(role, write, metadata));
+            case SchemaStatement change -> checkGrant(role, getRequiredGrant(change), metadata);
+            case RoleStatement change -> checkGrant(role, findRequiredGrant(change, client), metadata);
+        }
+    }
+
+    /** Throws unless {@code client} may read {@code view}, which its paging state selects in place of the statement's. */
+    public void checkFormerView(Table view, ClientState client, ClusterMetadata metadata) {
+        if (isLoginRequired && !client.isSuperuser()) {
+            checkRead(getRole(client), new Grant(Permission.READ, view.keyspace(), view.name()), metadata);
         }
     }
 
@@ -58,10 +70,10 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
     }
 
     /** As in Cassandra, a role that may read a table may read its views. */
-    private void checkRead(Role role, TableName name) {
-        Grant grant = createGrant(Permission.READ, name);
-        if (!role.hasGrant(grant)) {
-            checkGrant(role, grant.toBaseTable(database.getMetadata().schema()));
+    private static void checkRead(Role role, Grant grant, ClusterMetadata metadata) {
+        if (!role.hasGrant(grant) || !isGrantedBy(metadata, role, grant)) {
+            Grant baseGrant = grant.toBaseTable(metadata.schema());
+            checkGrant(role, role.hasGrant(grant) && !role.hasGrant(baseGrant) ? grant : baseGrant, metadata);
         }
     }
 
@@ -73,21 +85,39 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
         return changesOwnPassword ? null : Grant.CLUSTER_ADMIN;
     }
 
-    private static void checkGrant(Role role, @Nullable Grant grant) {
-        if (grant != null && !role.hasGrant(grant)) {
+    private static void checkGrant(Role role, @Nullable Grant grant, ClusterMetadata metadata) {
+        if (grant == null) {
+            return;
+        }
+        if (!role.hasGrant(grant)) {
             String scope = grant.table() == null ? "" : "keyspace " + grant.keyspace() + " or on ";
             throw new QueryException.MissingMetadata(
                     QueryException.Kind.UNAUTHORIZED,
                     "role " + role.name() + " has no " + grant.permission() + " permission on " + scope
                             + grant.describeResource());
         }
+        if (!isGrantedBy(metadata, role, grant)) {
+            throw new QueryException.MissingMetadata(
+                    QueryException.Kind.UNAVAILABLE,
+                    "the schema is older than the " + grant.permission() + " permission of role " + role.name() + " on "
+                            + grant.describeResource());
+        }
+    }
+
+    /** A grant on all keyspaces means the same in every schema. */
+    private static boolean isGrantedBy(ClusterMetadata metadata, Role role, Grant grant) {
+        if (role.hasPermission(grant.permission(), null)) {
+            return true;
+        }
+        Role plannedRole = metadata.findRole(role.name());
+        return plannedRole != null && plannedRole.id() == role.id() && plannedRole.hasGrant(grant);
     }
 
     /** A conditional write returns stored values. */
-    private static void checkWrite(Role role, WriteStatement write) {
-        checkGrant(role, createGrant(Permission.WRITE, write.table()));
+    private static void checkWrite(Role role, WriteStatement write, ClusterMetadata metadata) {
+        checkGrant(role, createGrant(Permission.WRITE, write.table()), metadata);
         if (write.condition() != null) {
-            checkGrant(role, createGrant(Permission.READ, write.table()));
+            checkGrant(role, createGrant(Permission.READ, write.table()), metadata);
         }
     }
 

@@ -16,12 +16,14 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -84,9 +86,23 @@ public final class DataDirectory implements AutoCloseable {
                 channel.close();
                 throw new ConfigurationException("data directory " + path + " is in use by a running node");
             }
+            restrictEntriesToOwner(path);
             return new DataDirectory(path, channel);
         } catch (IOException | UncheckedIOException exception) {
             throw new ConfigurationException("cannot use data directory " + path + ": " + exception, exception);
+        }
+    }
+
+    /** An existing directory keeps its mode, because it can be a shared one or a mount point of another owner. */
+    private static void restrictEntriesToOwner(Path path) throws IOException {
+        for (String name : NODE_ENTRIES) {
+            Path entry = path.resolve(name);
+            try {
+                Files.setPosixFilePermissions(
+                        entry, PosixFilePermissions.fromString(Files.isDirectory(entry) ? "rwx------" : "rw-------"));
+            } catch (FileSystemException _) {
+                // The entry is absent, or its owner has given this user access through a group.
+            }
         }
     }
 
