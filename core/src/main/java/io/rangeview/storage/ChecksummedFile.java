@@ -33,10 +33,7 @@ public final class ChecksummedFile implements DurableFile {
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException exception) {
-            String message = "cannot read " + path + ": " + exception;
-            throw CorruptionException.isUnreadableSector(exception)
-                    ? new CorruptionException(message, exception)
-                    : new StorageException(message, exception);
+            throw FileErrors.translateReadFailure("cannot read " + path + ": " + exception, exception, path, null);
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         int checksumOffset = bytes.length - Integer.BYTES;

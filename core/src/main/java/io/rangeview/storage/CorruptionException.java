@@ -10,6 +10,8 @@ public final class CorruptionException extends StorageException {
 
     private transient @Nullable Path storeDirectory;
     private transient List<String> tableFileNames = List.of();
+    private transient @Nullable Path unreadableFile;
+    private boolean isReadError;
 
     public CorruptionException(String message) {
         super(message);
@@ -19,9 +21,20 @@ public final class CorruptionException extends StorageException {
         super(message, cause);
     }
 
-    /** Returns whether a read failed with EIO, which Java and RocksDB report only through the text of strerror. */
-    public static boolean isUnreadableSector(Exception readFailure) {
-        return String.valueOf(readFailure.getMessage()).contains("Input/output error");
+    /** Records that a read of {@code file}, which is null if unknown, failed with EIO, and returns this exception. */
+    public CorruptionException markAsReadError(@Nullable Path file) {
+        isReadError = true;
+        unreadableFile = file;
+        return this;
+    }
+
+    /** Returns whether a read failed with EIO. The data may then be intact, so nothing may be discarded for this exception alone. */
+    public boolean isReadError() {
+        return isReadError;
+    }
+
+    public @Nullable Path getUnreadableFile() {
+        return unreadableFile;
     }
 
     /** Records that only the store in {@code directory} is damaged, and returns this exception. */

@@ -22,6 +22,7 @@ import io.rangeview.query.system.SizeEstimatesTable;
 import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.query.system.ViewStatusTable;
 import io.rangeview.runtime.DescriptorBudget;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.FailStop;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.runtime.netty.NettyRuntime;
@@ -36,10 +37,13 @@ import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
 import io.rangeview.server.directory.PeerRecord;
 import io.rangeview.server.directory.RangeStoreSalvage;
+import io.rangeview.server.directory.ReadErrorCheck;
+import io.rangeview.server.directory.StartReserve;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.storage.ChecksummedFile;
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
 import java.io.IOException;
@@ -50,6 +54,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -78,6 +83,7 @@ final class NodeInstance {
     private final FeatureVersions featureVersions;
     private final DiskMeter diskMeter;
     private final CompletableFuture<StopReason> stopSignal = new CompletableFuture<>();
+    private volatile boolean isStopRequested;
     private final CompletableFuture<Void> memberSignal = new CompletableFuture<>();
     private final FailStop failStop = new FailStop(this::handleFailure);
     private final ArrayDeque<AutoCloseable> openResources = new ArrayDeque<>();
@@ -104,25 +110,63 @@ final class NodeInstance {
         } catch (RuntimeException | Error failure) {
             failStop.reportFailure(failure);
         }
-        StopReason reason = stopSignal.join();
+        StopReason reason;
+        try {
+            reason = recordDamage(stopSignal.join());
+        } finally {
+            closeResources();
+        }
+        return reason instanceof StopReason.ReadError(CorruptionException error) ? checkReadError(error) : reason;
+    }
+
+    /** Returns the damage that {@code error} stands for, or the error itself if it was transient. */
+    private StopReason checkReadError(CorruptionException error) {
+        LOGGER.error("This node stops serving to check a read error: {}", error.getMessage());
+        try {
+            return new ReadErrorCheck(directory.getPath(), this::hasOtherMember, () -> isStopRequested)
+                            .confirmDamage(error)
+                    ? recordDamage(StopReason.classifyDamage(error))
+                    : new StopReason.ReadError(error);
+        } catch (CancellationException _) {
+            return new StopReason.ReadError(error);
+        }
+    }
+
+    /** Writes the mark that {@code reason} needs. Returns {@link StopReason.FullDisk} if it does not fit; a later start finds the damage again. */
+    private StopReason recordDamage(StopReason reason) {
         try {
             if (reason instanceof StopReason.UntrustedData(String detail)) {
                 LOGGER.error("This node cannot trust its data and stops serving it: {}", detail);
+                new StartReserve(directory.getPath()).releaseFileIfNeeded();
                 directory.markUntrusted(detail);
             } else if (reason instanceof StopReason.DamagedStore damage) {
                 LOGGER.error(
                         "This node restarts to replace a damaged store: {}",
                         damage.mark().reason());
+                new StartReserve(directory.getPath()).releaseFileIfNeeded();
                 damage.mark().writeMark(damage.storeDirectory());
             }
-        } finally {
-            closeResources();
+            return reason;
+        } catch (RuntimeException failure) {
+            if (StopReason.classifyFailure(failure) instanceof StopReason.FullDisk fullDisk) {
+                return fullDisk;
+            }
+            throw failure;
         }
-        return reason;
+    }
+
+    /** Unreadable metadata counts as another member, because only that could replace it. */
+    private boolean hasOtherMember() {
+        try {
+            return readMemberPosition(ShardRuntime.NO_NODE).memberCount() > 1;
+        } catch (CorruptionException _) {
+            return true;
+        }
     }
 
     /** Thread-safe. Only the first reason counts. */
     void requestStop(StopReason reason) {
+        isStopRequested = true;
         stopSignal.complete(reason);
         if (!(reason instanceof StopReason.Requested) && !(reason instanceof StopReason.Removed)) {
             failStop.stopTasks();
@@ -202,7 +246,8 @@ final class NodeInstance {
                         new RangeLayout(clusterIdentity.rangeCount()),
                         storage.awaitStores(),
                         storage.awaitLog(),
-                        diskMeter.getReservations()))
+                        diskMeter.getReservations(),
+                        readMemberPosition(identity.nodeId()).memberCount() > 1))
                 .startSalvage(failStop::reportFailure);
         CompletableFuture<Node> startedNode = Node.start(environment);
         if (awaitUnlessStopped(startedNode)) {

@@ -6,6 +6,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.StartReserve;
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.range.StoreName;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one node until it stops for good. It holds the lock of the data directory throughout. When the data cannot be
  * trusted, it sets the data aside and starts a new {@link NodeInstance} with a new id in the same process. After damage to
- * one store, the new instance keeps the id, and likewise after a write that has found the disk full.
+ * one store, the new instance keeps the id, and likewise after a write that has found the disk full, or a transient read error.
  */
 public final class NodeSupervisor {
     public static final int EXIT_STOPPED = 0;
@@ -34,7 +35,7 @@ public final class NodeSupervisor {
     static final int MAX_SHORT_RUN_COUNT = 5;
 
     private static final Duration SHORT_RUN_DURATION = Duration.ofHours(1);
-    private static final long MAX_FULL_DISK_DELAY_SECONDS = 15;
+    private static final long MAX_RESTART_DELAY_SECONDS = 15;
 
     private final NodeConfiguration configuration;
     private final FeatureVersions featureVersions;
@@ -92,7 +93,7 @@ public final class NodeSupervisor {
 
     private StopReason runInstances(ClusterIdentity identity, DataDirectory directory) {
         int shortRunCount = 0;
-        long fullDiskDelaySeconds = 0;
+        long restartDelaySeconds = 0;
         Set<RangeBounds> salvagedRanges = new HashSet<>();
         while (true) {
             long startNanos = System.nanoTime();
@@ -101,19 +102,26 @@ public final class NodeSupervisor {
             currentInstance = instance;
             forwardExternalStop();
             StopReason reason = instance.runUntilStopped();
-            if (reason instanceof StopReason.FullDisk(String detail) && instance.isClosedCompletely()) {
+            if ((reason instanceof StopReason.FullDisk || reason instanceof StopReason.ReadError)
+                    && instance.isClosedCompletely()) {
                 boolean isRepeated =
-                        System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(MAX_FULL_DISK_DELAY_SECONDS);
-                fullDiskDelaySeconds =
-                        isRepeated ? Math.clamp(2 * fullDiskDelaySeconds, 1, MAX_FULL_DISK_DELAY_SECONDS) : 1;
-                LOGGER.error(
-                        "The disk of {} has no space left, so this node restarts in {} s. No acknowledged write is lost ({})",
-                        directory.getPath(),
-                        fullDiskDelaySeconds,
-                        detail);
+                        System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(MAX_RESTART_DELAY_SECONDS);
+                restartDelaySeconds =
+                        isRepeated ? Math.clamp(2 * restartDelaySeconds, 1, MAX_RESTART_DELAY_SECONDS) : 1;
+                if (reason instanceof StopReason.FullDisk(String detail)) {
+                    LOGGER.error(
+                            "The disk of {} has no space left, so this node restarts in {} s. No acknowledged write is lost ({})",
+                            directory.getPath(),
+                            restartDelaySeconds,
+                            detail);
+                } else if (!externalStop.isDone()) {
+                    LOGGER.warn(
+                            "The read error was transient, so this node restarts with its data in {} s. Check the disk",
+                            restartDelaySeconds);
+                }
                 externalStop
                         .copy()
-                        .completeOnTimeout(reason, fullDiskDelaySeconds, TimeUnit.SECONDS)
+                        .completeOnTimeout(reason, restartDelaySeconds, TimeUnit.SECONDS)
                         .join();
                 if (externalStop.isDone()) {
                     return externalStop.join();
@@ -162,14 +170,19 @@ public final class NodeSupervisor {
                                 + " start the node again ({})",
                         configuration.dataDirectory(),
                         detail);
+            case StopReason.ReadError(CorruptionException error) ->
+                LOGGER.error("Stopped after a read error; check the disk: {}", error.getMessage());
             case StopReason.InvalidConfiguration(String detail) -> LOGGER.error("Cannot start: {}", detail);
             case StopReason.Failure(Throwable cause) -> LOGGER.error("Stopped after an unexpected exception", cause);
         }
         return switch (reason) {
             case StopReason.Requested _, StopReason.Removed _ -> EXIT_STOPPED;
             case StopReason.InvalidConfiguration _ -> EXIT_INVALID_CONFIGURATION;
-            case StopReason.UntrustedData _, StopReason.DamagedStore _, StopReason.FullDisk _, StopReason.Failure _ ->
-                EXIT_FAILURE;
+            case StopReason.UntrustedData _,
+                    StopReason.DamagedStore _,
+                    StopReason.FullDisk _,
+                    StopReason.ReadError _,
+                    StopReason.Failure _ -> EXIT_FAILURE;
         };
     }
 }

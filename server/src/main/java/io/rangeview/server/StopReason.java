@@ -5,6 +5,7 @@ import io.rangeview.cluster.metadata.UnsupportedVersionException;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.directory.DamageMark;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ public sealed interface StopReason {
     /** One store is damaged. The node replaces it, and keeps its id and its other data. */
     record DamagedStore(Path storeDirectory, DamageMark mark) implements StopReason {}
 
+    /** A read failed with EIO. Whether that is damage is not known yet. */
+    record ReadError(CorruptionException error) implements StopReason {}
+
     /** The data is intact, and the node can continue when the disk has free space. */
     record FullDisk(String detail) implements StopReason {}
 
@@ -37,19 +41,13 @@ public sealed interface StopReason {
             causes.add(cause);
         }
         for (Throwable cause : causes) {
-            // Java reports ENOSPC and EDQUOT only through the text of strerror.
-            String message = String.valueOf(cause.getMessage());
-            if (message.contains("No space left on device") || message.contains("Disk quota exceeded")) {
-                return new FullDisk(message);
+            if (FileErrors.isDiskFull(cause)) {
+                return new FullDisk(String.valueOf(cause.getMessage()));
             }
         }
         for (Throwable cause : causes) {
             if (cause instanceof CorruptionException corruption) {
-                String detail = String.valueOf(cause.getMessage());
-                Path storeDirectory = corruption.getStoreDirectory();
-                return storeDirectory == null
-                        ? new UntrustedData(detail)
-                        : new DamagedStore(storeDirectory, new DamageMark(detail, corruption.getTableFileNames()));
+                return corruption.isReadError() ? new ReadError(corruption) : classifyDamage(corruption);
             }
             if (cause instanceof ConfigurationException
                     || cause instanceof OutdatedRecoveryException
@@ -58,5 +56,13 @@ public sealed interface StopReason {
             }
         }
         return new Failure(failure);
+    }
+
+    static StopReason classifyDamage(CorruptionException damage) {
+        String detail = String.valueOf(damage.getMessage());
+        Path storeDirectory = damage.getStoreDirectory();
+        return storeDirectory == null
+                ? new UntrustedData(detail)
+                : new DamagedStore(storeDirectory, new DamageMark(detail, damage.getTableFileNames()));
     }
 }

@@ -4,6 +4,7 @@ import static io.rangeview.server.StopReason.classifyFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
@@ -26,5 +27,12 @@ class StopReasonTest {
     @Test
     void keepsTheDataAfterAnyOtherFailure() {
         assertThat(classifyFailure(new StorageException("Too many open files"))).isInstanceOf(StopReason.Failure.class);
+    }
+
+    @Test
+    void aReadErrorIsNoDamageYet() {
+        var failure = FileErrors.translateReadFailure("unreadable", new IOException("Input/output error"), null, null);
+
+        assertThat(classifyFailure(failure)).isInstanceOf(StopReason.ReadError.class);
     }
 }

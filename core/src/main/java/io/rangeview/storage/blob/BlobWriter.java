@@ -2,6 +2,7 @@ package io.rangeview.storage.blob;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.storage.Directories;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -181,6 +182,6 @@ final class BlobWriter implements AutoCloseable {
     }
 
     private StorageException createFailure(IOException exception) {
-        return new StorageException("cannot write " + path + ": " + exception, exception);
+        return FileErrors.translateWriteFailure("cannot write " + path + ": " + exception, exception, path.getParent());
     }
 }

@@ -6,8 +6,9 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.rangeview.runtime.OperatingSystem;
-import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.StorageException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -16,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.StampedLock;
@@ -27,6 +29,7 @@ import java.util.concurrent.locks.StampedLock;
 public final class NativeFile implements AutoCloseable {
     private static final int O_RDONLY = 0;
     private static final int EINTR = 4;
+    private static final int ENOENT = 2;
     private static final int EIO = 5;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
@@ -87,9 +90,6 @@ public final class NativeFile implements AutoCloseable {
                 return false;
             } else if (byteCount > 0) {
                 rest = rest.asSlice(byteCount);
-            } else if (callState.get(JAVA_INT, ERRNO_OFFSET) == EIO) {
-                throw new CorruptionException(length + " bytes at offset " + offset + " of " + path + " are unreadable")
-                        .confineToStore(path.getParent());
             } else if (callState.get(JAVA_INT, ERRNO_OFFSET) != EINTR) {
                 throw createFailure("read", callState);
             }
@@ -179,8 +179,14 @@ public final class NativeFile implements AutoCloseable {
     }
 
     private StorageException createFailure(String operation, MemorySegment callState) {
-        return new StorageException(
-                "cannot " + operation + " " + path + ": errno " + callState.get(JAVA_INT, ERRNO_OFFSET));
+        int errno = callState.get(JAVA_INT, ERRNO_OFFSET);
+        IOException failure = switch (errno) {
+            case ENOENT -> new NoSuchFileException(path.toString());
+            case EIO -> new IOException(FileErrors.EIO_MESSAGE);
+            default -> new IOException("errno " + errno);
+        };
+        return FileErrors.translateReadFailure(
+                "cannot " + operation + " " + path + ": " + failure, failure, path, path.getParent());
     }
 
     @SuppressWarnings("restricted")

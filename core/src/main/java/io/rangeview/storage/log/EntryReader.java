@@ -4,9 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.Entry;
 import io.rangeview.storage.CorruptionException;
-import io.rangeview.storage.StorageException;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.log.GroupIndex.Span;
-import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,8 +77,9 @@ final class EntryReader {
                 return null;
             }
             String message = "cannot read the log at " + location + ": " + exception.getMessage();
-            boolean isCorrupt = exception instanceof DecodingException || exception instanceof EOFException;
-            throw isCorrupt ? new CorruptionException(message, exception) : new StorageException(message, exception);
+            throw exception instanceof IOException failure
+                    ? FileErrors.translateReadFailure(message, failure, null, null)
+                    : new CorruptionException(message, exception);
         }
     }
 

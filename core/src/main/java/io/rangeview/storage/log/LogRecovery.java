@@ -3,6 +3,7 @@ package io.rangeview.storage.log;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.log.SegmentFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,10 +82,8 @@ final class LogRecovery {
         try {
             file.read(0, segment.array(), size);
         } catch (IOException exception) {
-            if (CorruptionException.isUnreadableSector(exception)) {
-                throw new CorruptionException("log segment " + sequence + " is unreadable: " + exception, exception);
-            }
-            throw exception;
+            throw FileErrors.translateReadFailure(
+                    "log segment " + sequence + " is unreadable: " + exception, exception, null, null);
         }
         segment.limit(size);
     }

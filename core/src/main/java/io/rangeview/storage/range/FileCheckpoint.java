@@ -3,9 +3,9 @@ package io.rangeview.storage.range;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.FileList;
 import io.rangeview.storage.RangeCheckpoint;
-import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.blob.BlobStore;
 import java.io.EOFException;
@@ -87,11 +87,10 @@ final class FileCheckpoint implements RangeCheckpoint {
             }
         } catch (IOException exception) {
             String message = "cannot read " + length + " bytes at offset " + offset + " of " + path + ": " + exception;
-            throw exception instanceof EOFException
-                            || Files.notExists(path)
-                            || CorruptionException.isUnreadableSector(exception)
+            throw Files.notExists(path)
                     ? new CorruptionException(message, exception).confineToStore(storeDirectory)
-                    : new StorageException(message, exception);
+                    : FileErrors.translateReadFailure(
+                            message, exception, storeDirectory.resolve(path.getFileName()), storeDirectory);
         }
     }
 

@@ -275,7 +275,8 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     /** Returns whether a store was ever created in {@code directory}. */
     public static boolean isCreated(Path directory) {
-        return Files.exists(directory.resolve(StoreFormat.FILE_NAME));
+        // A failed stat is no evidence of a missing file.
+        return !Files.notExists(directory.resolve(StoreFormat.FILE_NAME));
     }
 
     public Path getDirectory() {

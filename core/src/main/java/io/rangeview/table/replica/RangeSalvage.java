@@ -38,11 +38,18 @@ public final class RangeSalvage {
     private WriteSet writes = new WriteSet();
     private long copiedRecordCount;
     private boolean isIntact = true;
+    private boolean skipsReadErrors;
 
     public RangeSalvage(StoreReader source, Consumer<WriteSet> target, RangeKeyspace keyspace) {
         this.source = source;
         this.target = target;
         this.keyspace = keyspace;
+    }
+
+    /** Sets whether a {@linkplain CorruptionException#isReadError read error} counts as damage. By default it ends the copy. Returns this. */
+    public RangeSalvage setSkipsReadErrors(boolean isSkipping) {
+        skipsReadErrors = isSkipping;
+        return this;
     }
 
     /**
@@ -117,6 +124,7 @@ public final class RangeSalvage {
         try {
             return StoredRange.load(source, keyspace);
         } catch (CorruptionException | DecodingException failure) {
+            checkIsSkippable(failure);
             byte[] checkpoint = readStateRecord(source, StateRecord.CHECKPOINT);
             byte[] encodedSchema = readStateRecord(source, StateRecord.SCHEMA);
             if (checkpoint == null || encodedSchema == null) {
@@ -136,7 +144,8 @@ public final class RangeSalvage {
         try {
             state = requireNonNull(RangeState.load(source, keyspace));
             copyChangeLog(state.getCheckpointIndex());
-        } catch (CorruptionException | DecodingException _) {
+        } catch (CorruptionException | DecodingException failure) {
+            checkIsSkippable(failure);
             isIntact = false;
             new StaleCheckpoint(findAppliedIndex()).writeRecord(keyspace, writes);
         }
@@ -166,7 +175,8 @@ public final class RangeSalvage {
             return records.next()
                     ? new ByteReader(records.getKey(), Long.BYTES, Long.BYTES).readLong()
                     : StaleCheckpoint.UNKNOWN_INDEX;
-        } catch (CorruptionException _) {
+        } catch (CorruptionException failure) {
+            checkIsSkippable(failure);
             return StaleCheckpoint.UNKNOWN_INDEX;
         }
     }
@@ -212,7 +222,8 @@ public final class RangeSalvage {
                 remainder = scan.continueAfter(key);
             }
             return null;
-        } catch (CorruptionException _) {
+        } catch (CorruptionException failure) {
+            checkIsSkippable(failure);
             return remainder;
         }
     }
@@ -220,7 +231,8 @@ public final class RangeSalvage {
     private byte @Nullable [] readValueIfIntact(StoreIterator records) {
         try {
             return records.getValue();
-        } catch (CorruptionException _) {
+        } catch (CorruptionException failure) {
+            checkIsSkippable(failure);
             isIntact = false;
             return null;
         }
@@ -241,6 +253,12 @@ public final class RangeSalvage {
         if (writes.getByteCount() >= WRITE_BYTES) {
             target.accept(writes);
             writes = new WriteSet();
+        }
+    }
+
+    private void checkIsSkippable(RuntimeException failure) {
+        if (!skipsReadErrors && failure instanceof CorruptionException damage && damage.isReadError()) {
+            throw failure;
         }
     }
 }

@@ -37,6 +37,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One record of a replica's store is unreadable. */
@@ -75,6 +76,21 @@ final class RangeSalvageTest {
 
         assertThat(listKeys(target, Family.ROWS)).hasSize(ROW_COUNT);
         assertRestoreMarkerExists();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ROWS", "CHANGE_LOG"})
+    void aReadErrorEndsTheCopyUnlessItMayBeSkipped(Family family) {
+        var failure = new CorruptionException("Input/output error").markAsReadError(null);
+        StoreReader unreadable =
+                new DamagedReader(source, listKeys(source, family).getLast(), failure);
+
+        assertThatCode(() -> new RangeSalvage(unreadable, _ -> {}, keyspace).copyRange())
+                .isSameAs(failure);
+        assertThat(new RangeSalvage(unreadable, target::write, keyspace)
+                        .setSkipsReadErrors(true)
+                        .copyRange())
+                .isFalse();
     }
 
     @Test
@@ -400,7 +416,12 @@ final class RangeSalvageTest {
         return keys;
     }
 
-    private record DamagedReader(StoreReader store, byte[] damagedKey) implements StoreReader {
+    private record DamagedReader(StoreReader store, byte[] damagedKey, CorruptionException failure)
+            implements StoreReader {
+        DamagedReader(StoreReader store, byte[] damagedKey) {
+            this(store, damagedKey, new CorruptionException("block checksum mismatch"));
+        }
+
         @Override
         public byte[] get(Family family, byte[] key) {
             return store.get(family, key);
@@ -409,16 +430,18 @@ final class RangeSalvageTest {
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-            return new DamagedIterator(store.openIterator(family, start, end, isReversed, isBulkScan), damagedKey);
+            return new DamagedIterator(
+                    store.openIterator(family, start, end, isReversed, isBulkScan), damagedKey, failure);
         }
     }
 
-    private record DamagedIterator(StoreIterator records, byte[] damagedKey) implements StoreIterator {
+    private record DamagedIterator(StoreIterator records, byte[] damagedKey, CorruptionException failure)
+            implements StoreIterator {
         @Override
         public boolean next() {
             boolean hasRecord = records.next();
             if (hasRecord && Arrays.equals(getKey(), damagedKey)) {
-                throw new CorruptionException("block checksum mismatch");
+                throw failure;
             }
             return hasRecord;
         }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import org.agrona.IoUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,16 @@ record BaseStoreCopier(
      * @param isResumed whether to copy only the ranges that an earlier call has omitted
      */
     int copyRanges(Path sourceDirectory, Path targetDirectory, boolean isResumed) {
+        return new ReadErrorCheck(sourceDirectory, () -> position.memberCount() > 1, isCancelled)
+                .runSalvage(sourceDirectory.resolve("base"), skipsReadErrors -> {
+                    if (!isResumed) {
+                        IoUtil.delete(targetDirectory.toFile(), false); // It may have the ranges of an earlier attempt.
+                    }
+                    return copyRanges(sourceDirectory, targetDirectory, isResumed, skipsReadErrors);
+                });
+    }
+
+    private int copyRanges(Path sourceDirectory, Path targetDirectory, boolean isResumed, boolean skipsReadErrors) {
         try (RocksStores sourceStores = RocksStores.open(sourceDirectory, memoryBytes / 2);
                 RocksStores targetStores = RocksStores.open(targetDirectory, memoryBytes / 2)) {
             Stores source = sourceStores.getBaseStore();
@@ -44,7 +55,7 @@ record BaseStoreCopier(
             Collections.rotate(ranges, ranges.size() * position.index() / Math.max(1, position.memberCount()));
             for (int range : ranges) {
                 var keyspace = new RangeKeyspace(layout, range);
-                var omission = new RangeSalvage(source, target::write, keyspace);
+                var omission = new RangeSalvage(source, target::write, keyspace).setSkipsReadErrors(skipsReadErrors);
                 if (source.forRange(keyspace.getBounds()).hasOwnFiles() || (isResumed && !omission.isOmitted(target))) {
                     continue;
                 }
@@ -52,7 +63,7 @@ record BaseStoreCopier(
                     // This deletes the rows of an unfinished copy or snapshot.
                     omission.omitRange(target);
                 }
-                if (!hasFreeSpace.getAsBoolean() || !tryCopyRange(source, target, keyspace)) {
+                if (!hasFreeSpace.getAsBoolean() || !tryCopyRange(source, target, keyspace, skipsReadErrors)) {
                     omission.omitRange(target);
                     omittedCount++;
                 }
@@ -65,9 +76,11 @@ record BaseStoreCopier(
         }
     }
 
-    private boolean tryCopyRange(Store source, Store target, RangeKeyspace keyspace) {
+    private boolean tryCopyRange(Store source, Store target, RangeKeyspace keyspace, boolean skipsReadErrors) {
         try {
-            if (!new RangeSalvage(source, writes -> writeRecords(writes, target), keyspace).copyRange()) {
+            if (!new RangeSalvage(source, writes -> writeRecords(writes, target), keyspace)
+                    .setSkipsReadErrors(skipsReadErrors)
+                    .copyRange()) {
                 LOGGER.warn("Range {}: a part of this replica is unreadable, so it will be replaced", keyspace.range());
             }
             return true;

@@ -41,12 +41,19 @@ public final class RangeStoreSalvage implements AutoCloseable {
     private final RocksStores stores;
     private final RaftLog raftLog;
     private final DiskReservations disk;
+    private final ReadErrorCheck readErrorCheck;
     private WriteSet batch = new WriteSet();
     private @Nullable Thread thread;
     private volatile boolean isClosed;
 
     public RangeStoreSalvage(
-            StoreRecovery recovery, RangeLayout layout, RocksStores stores, RaftLog raftLog, DiskReservations disk) {
+            StoreRecovery recovery,
+            RangeLayout layout,
+            RocksStores stores,
+            RaftLog raftLog,
+            DiskReservations disk,
+            boolean hasOtherMember) {
+        readErrorCheck = new ReadErrorCheck(recovery.dataDirectory(), () -> hasOtherMember, () -> isClosed);
         this.recovery = recovery;
         this.layout = layout;
         this.stores = stores;
@@ -113,15 +120,10 @@ public final class RangeStoreSalvage implements AutoCloseable {
         }
         LOGGER.warn("Range {}: copying the readable content of its damaged store to a new one", keyspace.range());
         try {
-            replaceStore(
-                    keyspace,
-                    target -> stores.getBaseRouter().readQuarantinedStore(name, source -> {
-                        if (!new RangeSalvage(source, target, keyspace).copyRange()) {
-                            LOGGER.warn(
-                                    "Range {}: a part of this replica is unreadable, so it will be replaced",
-                                    keyspace.range());
-                        }
-                    }));
+            readErrorCheck.runSalvage(directory, skipsReadErrors -> {
+                copyStore(name, keyspace, skipsReadErrors);
+                return name;
+            });
         } catch (CorruptionException | DecodingException failure) {
             if (failure instanceof CorruptionException damage
                     && damage.getStoreDirectory() != null
@@ -135,6 +137,20 @@ public final class RangeStoreSalvage implements AutoCloseable {
             int epoch = raftLog.getGroup(keyspace.range()).hardState().epoch();
             replaceStore(keyspace, target -> target.accept(RangeSalvage.planLostState(keyspace, epoch)));
         }
+    }
+
+    private void copyStore(StoreName name, RangeKeyspace keyspace, boolean skipsReadErrors) {
+        replaceStore(
+                keyspace,
+                target -> stores.getBaseRouter().readQuarantinedStore(name, source -> {
+                    if (!new RangeSalvage(source, target, keyspace)
+                            .setSkipsReadErrors(skipsReadErrors)
+                            .copyRange()) {
+                        LOGGER.warn(
+                                "Range {}: a part of this replica is unreadable, so it will be replaced",
+                                keyspace.range());
+                    }
+                }));
     }
 
     /** Installs a new store with the writes that {@code recordSource} passes to its argument. */

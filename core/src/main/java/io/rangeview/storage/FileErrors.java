@@ -1,0 +1,48 @@
+package io.rangeview.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the errors of files that a node has created, so that one error has one effect in every store and log. */
+public final class FileErrors {
+    /** Java and RocksDB report EIO only through this text of strerror. */
+    public static final String EIO_MESSAGE = "Input/output error";
+
+    private FileErrors() {}
+
+    /**
+     * Returns a {@link CorruptionException} for a missing or truncated file, and one that {@linkplain CorruptionException#isReadError may
+     * be transient} for EIO.
+     *
+     * @param file null for a file of the Raft log
+     * @param storeDirectory null if the file belongs to no store
+     */
+    public static StorageException translateReadFailure(
+            String message, IOException failure, @Nullable Path file, @Nullable Path storeDirectory) {
+        if (String.valueOf(failure.getMessage()).contains(EIO_MESSAGE)) {
+            return new CorruptionException(message, failure)
+                    .confineToStore(storeDirectory)
+                    .markAsReadError(file);
+        }
+        return failure instanceof EOFException || failure instanceof NoSuchFileException
+                ? new CorruptionException(message, failure).confineToStore(storeDirectory)
+                : new StorageException(message, failure);
+    }
+
+    /** Returns a {@link CorruptionException} only for a missing file or directory, because a failed write damages nothing durable. */
+    public static StorageException translateWriteFailure(
+            String message, IOException failure, @Nullable Path storeDirectory) {
+        return failure instanceof NoSuchFileException
+                ? new CorruptionException(message, failure).confineToStore(storeDirectory)
+                : new StorageException(message, failure);
+    }
+
+    /** Returns whether {@code failure} is ENOSPC or EDQUOT, which Java reports only through the text of strerror. */
+    public static boolean isDiskFull(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("No space left on device") || message.contains("Disk quota exceeded");
+    }
+}

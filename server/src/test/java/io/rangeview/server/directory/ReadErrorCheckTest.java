@@ -1,0 +1,129 @@
+package io.rangeview.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+
+final class ReadErrorCheckTest {
+    private static final Path STORE_DIRECTORY = Path.of("data/base");
+    private static final int LONG_OUTAGE_SECONDS = 3600;
+    private static final int CANCELLATION_SECONDS = 2 * LONG_OUTAGE_SECONDS;
+
+    private final List<Boolean> salvageModes = new ArrayList<>();
+    private int elapsedSeconds;
+    private int readErrorSeconds;
+    private int probeErrorSeconds;
+    private String probeErrorMessage = FileErrors.EIO_MESSAGE;
+    private boolean hasOtherMember = true;
+
+    private final ReadErrorCheck check = new ReadErrorCheck(
+            Path.of("data"), () -> hasOtherMember, () -> elapsedSeconds >= CANCELLATION_SECONDS, new FailingDisk());
+
+    @Test
+    void anErrorThatEndsIsNoDamage() {
+        readErrorSeconds = ReadErrorCheck.ATTEMPT_COUNT - 1;
+
+        assertThat(check.confirmDamage(createReadError())).isFalse();
+    }
+
+    @Test
+    void anOutageOfTheVolumeIsNoDamageHoweverLong() {
+        readErrorSeconds = LONG_OUTAGE_SECONDS;
+        probeErrorSeconds = LONG_OUTAGE_SECONDS;
+
+        assertThat(check.confirmDamage(createReadError())).isFalse();
+    }
+
+    @Test
+    void aBadSectorIsDamageOnAFullDiskToo() {
+        readErrorSeconds = Integer.MAX_VALUE;
+        probeErrorSeconds = Integer.MAX_VALUE;
+        probeErrorMessage = "No space left on device";
+
+        assertThat(check.confirmDamage(createReadError())).isTrue();
+    }
+
+    @Test
+    void aSoleNodeSetsNoDataAsideForAReadError() {
+        hasOtherMember = false;
+        readErrorSeconds = Integer.MAX_VALUE;
+
+        assertThatThrownBy(() -> check.confirmDamage(createReadError().confineToStore(null)))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void aSalvageSkipsNothingForATransientError() {
+        readErrorSeconds = 5;
+
+        runSalvage();
+
+        assertThat(salvageModes).containsExactly(false, false);
+    }
+
+    @Test
+    void aSalvageSkipsABadSector() {
+        readErrorSeconds = Integer.MAX_VALUE;
+
+        runSalvage();
+
+        assertThat(salvageModes).containsExactly(false, true);
+    }
+
+    @Test
+    void theSalvageOfASoleNodeWaitsUntilTheFileIsReadable() {
+        hasOtherMember = false;
+        readErrorSeconds = LONG_OUTAGE_SECONDS;
+
+        runSalvage();
+
+        assertThat(salvageModes).containsExactly(false, false);
+    }
+
+    private void runSalvage() {
+        check.runSalvage(STORE_DIRECTORY, skipsReadErrors -> {
+            salvageModes.add(skipsReadErrors);
+            if (!skipsReadErrors && elapsedSeconds < readErrorSeconds) {
+                throw createReadError();
+            }
+            return 0;
+        });
+    }
+
+    private static CorruptionException createReadError() {
+        return new CorruptionException(FileErrors.EIO_MESSAGE)
+                .confineToStore(STORE_DIRECTORY)
+                .markAsReadError(STORE_DIRECTORY.resolve("000012.sst"));
+    }
+
+    /** Each file has two bytes, of which the second can be unreadable. */
+    private final class FailingDisk implements ReadErrorCheck.Disk {
+        @Override
+        public int readChunk(Path file, long offset) throws IOException {
+            if (offset == 1 && elapsedSeconds < readErrorSeconds) {
+                throw new IOException(FileErrors.EIO_MESSAGE);
+            }
+            return offset < 2 ? 1 : -1;
+        }
+
+        @Override
+        public void probeDirectory(Path directory) throws IOException {
+            if (elapsedSeconds < probeErrorSeconds) {
+                throw new IOException(probeErrorMessage);
+            }
+        }
+
+        @Override
+        public void waitBeforeRetry() {
+            elapsedSeconds++;
+        }
+    }
+}
