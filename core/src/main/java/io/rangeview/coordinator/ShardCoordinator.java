@@ -278,7 +278,7 @@ public final class ShardCoordinator {
     }
 
     /**
-     * Returns whether a node without a majority should continue {@code call}. A view replica can answer by itself. A write of unknown
+     * Returns whether a node without a majority should continue {@code call}. A replica can answer a view read or a cell read by itself. A write of unknown
      * outcome cannot be refused.
      */
     private boolean canSucceedInIsolation(Call call) {
@@ -288,12 +288,13 @@ public final class ShardCoordinator {
         }
         RangePlacement placement = ranges.get(call.getRange());
         Connectivity connectivity = environment.connectivity();
-        if (call.getOperation().findViewRead() == null) {
+        boolean isCellRead =
+                call.getOperation() instanceof ReadOperation read && read.request() instanceof RangeRequest.CellRead;
+        if (call.getOperation().findViewRead() == null && !isCellRead) {
             return RangePlacement.isMajority(placement.getVoters(), connectivity::hasWorkingLink);
         }
-        long replicaCount = placement.getViewReplicas().stream()
-                .filter(connectivity::hasWorkingLink)
-                .count();
+        long replicaCount = (isCellRead ? placement.replicas() : placement.getViewReplicas())
+                .stream().filter(connectivity::hasWorkingLink).count();
         return replicaCount > 0 && call.countRepeatedAttempts() < replicaCount;
     }
 

@@ -29,6 +29,13 @@ public final class SimulatedRangeFiles {
         return incomingFilesByRange.values().stream().anyMatch(files -> !files.isEmpty());
     }
 
+    public long countIncomingBytes() {
+        return incomingFilesByRange.values().stream()
+                .flatMap(files -> files.values().stream())
+                .mapToLong(content -> content.length)
+                .sum();
+    }
+
     boolean isEnabled() {
         return isEnabled;
     }

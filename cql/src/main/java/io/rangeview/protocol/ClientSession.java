@@ -29,7 +29,6 @@ import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.system.SystemTables;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -358,7 +357,7 @@ final class ClientSession {
 
     private void handleStartup(int streamId, Map<String, String> options) {
         String algorithm = options.getOrDefault(Startup.COMPRESSION_KEY, "");
-        FrameCompression compression = Arrays.stream(FrameCompression.values())
+        FrameCompression compression = FrameCompression.listAvailable().stream()
                 .filter(candidate -> candidate.algorithm().equalsIgnoreCase(algorithm))
                 .findAny()
                 .orElse(null);

@@ -1,5 +1,7 @@
 package io.rangeview.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.ProtocolVersion;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
@@ -11,6 +13,7 @@ import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.TupleType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
 import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import java.net.InetAddress;
@@ -77,15 +80,30 @@ record ValueConverter(Schema schema, Function<ByteBuffer, @Nullable Object> deco
             case ProtocolConstants.DataType.TIMESTAMP ->
                 createScalarConverter(type, Timestamp.builder(), value -> Date.from((Instant) value));
             case ProtocolConstants.DataType.INET ->
-                createScalarConverter(type, SchemaBuilder.string(), value -> ((InetAddress) value).getHostAddress());
+                new ValueConverter(Schema.OPTIONAL_STRING_SCHEMA, ValueConverter::formatAddress);
+            // The driver formats a duration of zero as an empty string.
+            case ProtocolConstants.DataType.DURATION ->
+                createScalarConverter(
+                        type, SchemaBuilder.string(), value -> value.toString().isEmpty() ? "0s" : value.toString());
             default -> createScalarConverter(type, SchemaBuilder.string(), Object::toString);
         };
     }
 
     @Nullable
     Object convertValue(@Nullable ByteBuffer value) {
-        boolean mayBeEmpty = schema.type() == Schema.Type.STRING || schema.type() == Schema.Type.BYTES;
-        return value == null || (!value.hasRemaining() && !mayBeEmpty) ? null : decoder.apply(value.duplicate());
+        if (value == null) {
+            return null;
+        }
+        if (!value.hasRemaining() && schema.type() != Schema.Type.BYTES) {
+            return schema.type() == Schema.Type.STRING ? "" : null;
+        }
+        return decoder.apply(value.duplicate());
+    }
+
+    /** {@link InetAddress} turns an IPv4-mapped address into the IPv4 address, which is another CQL value. */
+    private static String formatAddress(ByteBuffer bytes) {
+        InetAddress address = requireNonNull(TypeCodecs.INET.decode(bytes, ProtocolVersion.V4));
+        return (bytes.remaining() > address.getAddress().length ? "::ffff:" : "") + address.getHostAddress();
     }
 
     private static ValueConverter createScalarConverter(

@@ -17,8 +17,11 @@ import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.table.command.StoredSchemas;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 
 /** The files of a node that is not running. The node cannot start until {@link #close}. */
@@ -31,11 +34,12 @@ public final class StoppedNode implements AutoCloseable {
         this.directory = directory;
     }
 
-    /** Locks {@code dataDirectory}, and fails if a node is using it. */
+    /** Locks {@code dataDirectory}, and fails if a node is using it or it belongs to another user. */
     public static StoppedNode openDirectory(Path dataDirectory) {
         if (!Files.isRegularFile(dataDirectory.resolve("identity"))) {
             throw new IllegalArgumentException(dataDirectory + " is not the data directory of a node");
         }
+        checkOwner(dataDirectory.resolve("identity"));
         return new StoppedNode(DataDirectory.lockDirectory(dataDirectory));
     }
 
@@ -87,6 +91,19 @@ public final class StoppedNode implements AutoCloseable {
     @Override
     public void close() {
         directory.close();
+    }
+
+    /** The node could not read the files that another user, such as root, writes. */
+    private static void checkOwner(Path identityFile) {
+        try {
+            UserPrincipal owner = Files.getOwner(identityFile);
+            if (!owner.equals(Files.getOwner(Path.of("/proc/self")))) {
+                throw new IllegalArgumentException(identityFile + " belongs to the user " + owner.getName()
+                        + "; run this command as that user, for example after 'runuser -u " + owner.getName() + " --'");
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the owner of " + identityFile + ": " + exception, exception);
+        }
     }
 
     private Schema findNewestSchema(ClusterMetadata metadata, long maxVersion) {

@@ -217,10 +217,17 @@ public final class ChangeConsumer {
         Row row = ranges.stream()
                 .map(range -> requireNonNull(range.blockedRow))
                 .min(Comparator.comparingLong(ChangeConsumer::getGeneration)
-                        .thenComparing(blockedRow -> !"truncate".equals(blockedRow.getString(ResultColumns.OPERATION))))
+                        .thenComparing(blockedRow -> !isTruncation(blockedRow)))
                 .orElseThrow();
         generation = getGeneration(row);
-        ranges.forEach(range -> range.blockedRow = null);
+        for (RangeReader range : ranges) {
+            Row blockedRow = requireNonNull(range.blockedRow);
+            // A cursor before this record would expire with it.
+            if (getGeneration(blockedRow) == generation && isTruncation(blockedRow)) {
+                range.cursor = getAscii(blockedRow, ResultColumns.CURSOR);
+            }
+            range.blockedRow = null;
+        }
         scheduledRanges.addAll(ranges);
         return new Change(Change.Operation.TRUNCATE, row, new ChangeLayout(row.getColumnDefinitions()));
     }
@@ -239,6 +246,10 @@ public final class ChangeConsumer {
     /** Bypasses the driver's codecs, whose lookup and decoder cost more than the rest of a change. */
     private static String getAscii(Row row, int index) {
         return new String(ByteUtils.getArray(requireNonNull(row.getBytesUnsafe(index))), StandardCharsets.US_ASCII);
+    }
+
+    private static boolean isTruncation(Row row) {
+        return getAscii(row, ResultColumns.OPERATION).equals("truncate");
     }
 
     private static long getGeneration(Row row) {

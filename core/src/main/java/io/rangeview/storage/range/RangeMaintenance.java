@@ -27,8 +27,10 @@ final class RangeMaintenance implements AutoCloseable {
     private static final long FAILURE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Measuring each range takes a seek for each table, so it waits until the mean range has this fraction of the minimum size. */
+    /** Measuring each range takes a seek for each table, so it is rarer until the mean range has this fraction of the minimum size. */
     private static final int MAX_SKEW = 4;
+
+    private static final long SKEW_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** An extraction leaves this fraction of the stores' size free, which keeps the node a target for moves. */
     private static final int RESERVED_SPACE_DIVISOR = 5;
@@ -39,6 +41,7 @@ final class RangeMaintenance implements AutoCloseable {
     private volatile @Nullable RangeExtraction extraction;
     private volatile @Nullable RangeMigration migration;
     private long nextSelectionNanos = System.nanoTime();
+    private long nextSkewCheckNanos = System.nanoTime();
     private boolean hasLoggedLackOfSpace;
 
     RangeMaintenance(StoreRouter router, CollectorThread thread) {
@@ -170,7 +173,9 @@ final class RangeMaintenance implements AutoCloseable {
             return null;
         }
         List<RangeBounds> ranges = listSharedRanges();
-        if (ranges.isEmpty() || sharedStore.getDiskBytes() / ranges.size() < minBytes / MAX_SKEW) {
+        if (ranges.isEmpty()
+                || (sharedStore.getDiskBytes() / ranges.size() < minBytes / MAX_SKEW
+                        && System.nanoTime() - nextSkewCheckNanos < 0)) {
             return null;
         }
         for (RangeBounds bounds : ranges) {
@@ -179,6 +184,7 @@ final class RangeMaintenance implements AutoCloseable {
                 return hasSpaceFor(byteCount, ranges.size()) ? bounds : null;
             }
         }
+        nextSkewCheckNanos = System.nanoTime() + SKEW_CHECK_INTERVAL_NANOS;
         return null;
     }
 

@@ -130,7 +130,16 @@ public final class ViewReader {
         if (read.request().retention().endsPage()) {
             retainBetweenPages(read);
         }
-        readRetainedSnapshot(read, snapshot, List.of());
+        // The read that opened the snapshot may have had only internal results. Equal warnings of a page are merged.
+        boolean isStale = snapshot != null
+                && ProofAge.computeNanos(runtime, snapshot.getProof(), read.request()) >= WARNING_PROOF_AGE_NANOS;
+        readRetainedSnapshot(
+                read,
+                snapshot,
+                isStale
+                        ? List.of("Rows from view range " + read.viewRange() + " may be stale: their snapshot is over "
+                                + TimeUnit.NANOSECONDS.toSeconds(WARNING_PROOF_AGE_NANOS) + " s old")
+                        : List.of());
     }
 
     private void startLaterPage(ViewRead read) {

@@ -8,12 +8,13 @@ import io.netty.buffer.Unpooled;
 import io.rangeview.codec.DecodingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
+import org.slf4j.LoggerFactory;
 import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
 
 /**
  * Compresses the frame bodies of version 4, each of which has its own flag, and the segments of version 5. Both codecs check
@@ -81,6 +82,21 @@ public enum FrameCompression implements Compressor<ByteBuf> {
         static final LZ4Factory FACTORY = LZ4Factory.safeInstance();
     }
 
+    /** Snappy unpacks a native library to the temporary directory, which may be full or mounted noexec. */
+    private static final class SnappyHolder {
+        static final boolean IS_AVAILABLE = loadLibrary();
+
+        private static boolean loadLibrary() {
+            try {
+                return Snappy.maxCompressedLength(0) > 0;
+            } catch (LinkageError | SnappyError error) {
+                LoggerFactory.getLogger(FrameCompression.class)
+                        .warn("Clients cannot use Snappy, because its library cannot be loaded: {}", error.toString());
+                return false;
+            }
+        }
+    }
+
     /** Returns the uncompressed length of a frame body, and leaves {@code body} at its block. */
     abstract int readLength(ByteBuf body) throws IOException;
 
@@ -90,7 +106,12 @@ public enum FrameCompression implements Compressor<ByteBuf> {
     abstract int decompressBlock(byte[] block, byte[] output) throws IOException;
 
     public static List<String> listAlgorithms() {
-        return Arrays.stream(values()).map(FrameCompression::algorithm).toList();
+        return listAvailable().stream().map(FrameCompression::algorithm).toList();
+    }
+
+    /** Returns the codecs that work in this process. */
+    public static List<FrameCompression> listAvailable() {
+        return SnappyHolder.IS_AVAILABLE ? List.of(values()) : List.of(LZ4);
     }
 
     public static boolean shouldCompress(int bodyLength) {

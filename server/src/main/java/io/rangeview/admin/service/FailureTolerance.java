@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.schema.Table;
+import io.rangeview.storage.space.DiskLevel;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -43,13 +44,15 @@ final class FailureTolerance {
         return toleratedCount;
     }
 
-    /** Returns the ranges in whose majorities each node counts: it serves, can sync, and no log has suspended it. */
+    /** Returns the ranges in whose majorities each node counts: it serves, can sync, has disk space, and no log has suspended it. */
     private static Map<Long, BitSet> findCountedRanges(Map<Long, NodeStatus> statuses) {
         Map<Long, BitSet> rangesByNodeId = new HashMap<>();
         statuses.forEach((nodeId, status) -> {
             BitSet ranges = new BitSet();
             status.replicas().stream()
-                    .filter(replica -> replica.isServing() && !status.isDiskStalled())
+                    .filter(replica -> replica.isServing()
+                            && !status.isDiskStalled()
+                            && !status.process().disk().level().isAtLeast(DiskLevel.FULL))
                     .forEach(replica -> ranges.set(replica.range()));
             rangesByNodeId.put(nodeId, ranges);
         });

@@ -1,9 +1,13 @@
 package io.rangeview.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.runtime.ThreadPriority;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
@@ -82,7 +86,7 @@ public final class LocationStorage implements BackupStorage {
     }
 
     /** The JDK states the cause of some failures only by the exception's class, such as AccessDeniedException. */
-    private static String describeFailure(IOException failure) {
+    private static String describeFailure(Throwable failure) {
         return failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null
                 ? failure.getClass().getSimpleName().replace("Exception", "") + " at " + failure.getMessage()
                 : String.valueOf(failure.getMessage());
@@ -93,10 +97,14 @@ public final class LocationStorage implements BackupStorage {
                 () -> {
                     try {
                         return call.callStore(location.startsWith(S3Store.SCHEME) ? getS3Store() : directoryStore);
-                    } catch (IOException exception) {
+                    } catch (IOException | UncheckedIOException | DirectoryIteratorException exception) {
+                        // The S3 client and a directory stream report a listing that breaks off by an unchecked
+                        // exception.
+                        Throwable cause =
+                                exception instanceof IOException ? exception : requireNonNull(exception.getCause());
                         throw new BackupException(
                                 BackupException.Kind.STORAGE,
-                                "cannot " + verb + " " + location + "/" + name + ": " + describeFailure(exception));
+                                "cannot " + verb + " " + location + "/" + name + ": " + describeFailure(cause));
                     }
                 },
                 executor);

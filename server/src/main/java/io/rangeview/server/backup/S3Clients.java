@@ -57,16 +57,25 @@ final class S3Clients {
     private static AwsCredentials readCredentials(Map<String, String> environment) {
         String keyId = getVariable(environment, "AWS_ACCESS_KEY_ID");
         String secretKey = getVariable(environment, "AWS_SECRET_ACCESS_KEY");
-        String sessionToken = environment.getOrDefault("AWS_SESSION_TOKEN", "").strip();
+        String sessionToken = readValue(environment, "AWS_SESSION_TOKEN");
         return sessionToken.isEmpty()
                 ? AwsBasicCredentials.create(keyId, secretKey)
                 : AwsSessionCredentials.create(keyId, secretKey, sessionToken);
     }
 
+    /** Returns an empty string if {@code name} is not set. The JDK would quote an illegal header value in its exception. */
+    private static String readValue(Map<String, String> environment, String name) {
+        String value = environment.getOrDefault(name, "").strip();
+        if (value.chars().anyMatch(Character::isISOControl)) {
+            throw BackupException.createInvalid(name + " must not contain a line break or another control character");
+        }
+        return value;
+    }
+
     /** Returns the value of the first of {@code names} that is set. */
     private static String getVariable(Map<String, String> environment, String... names) {
         return Stream.of(names)
-                .map(name -> environment.getOrDefault(name, "").strip())
+                .map(name -> readValue(environment, name))
                 .filter(value -> !value.isEmpty())
                 .findFirst()
                 .orElseThrow(() -> BackupException.createInvalid(

@@ -17,9 +17,21 @@ import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.representer.Representer;
+import org.yaml.snakeyaml.resolver.Resolver;
 
 /** The YAML file that holds a {@link NodeConfiguration}: one flat mapping. Relative paths start at its directory. */
 public final class ConfigurationFile {
+    /** Leaves each scalar as the text in the file. YAML's implicit types would turn the site "no" into false, and the rack "1.10" into 1.1. */
+    private static final class TextResolver extends Resolver {
+        @Override
+        protected void addImplicitResolvers() {
+            addImplicitResolver(Tag.NULL, NULL, "~nN\0");
+            addImplicitResolver(Tag.NULL, EMPTY, null);
+        }
+    }
+
     private ConfigurationFile() {}
 
     /** Reads and validates {@code file}, or throws {@link ConfigurationException}. */
@@ -67,7 +79,14 @@ public final class ConfigurationFile {
         LoaderOptions options = new LoaderOptions();
         options.setAllowDuplicateKeys(false);
         try {
-            return new Yaml(new SafeConstructor(options)).load(Files.readString(file));
+            DumperOptions dumperOptions = new DumperOptions();
+            return new Yaml(
+                            new SafeConstructor(options),
+                            new Representer(dumperOptions),
+                            dumperOptions,
+                            options,
+                            new TextResolver())
+                    .load(Files.readString(file));
         } catch (NoSuchFileException exception) {
             throw new ConfigurationException("configuration file " + file + " does not exist", exception);
         } catch (MarkedYAMLException exception) {

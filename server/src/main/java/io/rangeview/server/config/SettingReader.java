@@ -2,6 +2,7 @@ package io.rangeview.server.config;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,10 +33,11 @@ final class SettingReader {
 
     boolean readBoolean(String key, boolean defaultValue) {
         String text = readString(key, String.valueOf(defaultValue));
-        if (!text.equals("true") && !text.equals("false")) {
-            throw new ConfigurationException(key + " must be true or false, got '" + text + "'");
-        }
-        return text.equals("true");
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "on" -> true;
+            case "false", "no", "off" -> false;
+            default -> throw new ConfigurationException(key + " must be true or false, got '" + text + "'");
+        };
     }
 
     int readInt(String key, int defaultValue, int minValue, int maxValue) {

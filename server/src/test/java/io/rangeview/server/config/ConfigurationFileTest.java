@@ -36,6 +36,21 @@ class ConfigurationFileTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"no", "on", "1.10", "010", "10_1", "2027-01-09"})
+    void keepsTheTextOfAValueThatLooksLikeAnotherType(String text) throws IOException {
+        NodeConfiguration configuration = readConfiguration("site: " + text + "\nrack: " + text);
+
+        assertThat(List.of(configuration.site(), configuration.rack())).containsOnly(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"True, true", "yes, true", "on, true", "FALSE, false", "no, false", "off, false"})
+    void acceptsEachSpellingOfABoolean(String text, boolean expectedValue) throws IOException {
+        assertThat(readConfiguration("fault_injection: " + text).isFaultInjectionEnabled())
+                .isEqualTo(expectedValue);
+    }
+
     /** A file that is truncated and written in place is empty after a power loss. */
     @Test
     void replacesAnExistingFileWithoutTruncatingIt() throws IOException {

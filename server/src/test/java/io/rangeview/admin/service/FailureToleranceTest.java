@@ -1,0 +1,51 @@
+package io.rangeview.admin.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MemberState;
+import io.rangeview.cluster.NodeInfo;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.storage.space.DiskLevel;
+import io.rangeview.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The status must not promise that the cluster survives a failure that would stop it. */
+final class FailureToleranceTest {
+    private final FakeNode node = new FakeNode();
+
+    @Test
+    void replicaOnAFullDiskDoesNotCount() {
+        var disk = new NodeStatus.DiskState(1L << 30, 0, 0, DiskLevel.FULL, false);
+        node.statuses.put(
+                3L, node.statuses.get(3L).withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null), 0));
+
+        assertThat(buildStatus().replication().toleratedFailureCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[hints and problems]")
+    void namesARackThatHoldsAMajorityOfFiveVoters() {
+        for (long nodeId = 4; nodeId <= 5; nodeId++) {
+            String address = "127.0.0." + nodeId;
+            node.members.add(new Member(
+                    new NodeInfo(nodeId, "rack1", address, address, 7000, 9042, 7180),
+                    (int) nodeId,
+                    MemberState.ACTIVE));
+            node.setStatus(nodeId, true, 1, List.of());
+        }
+        node.replicas = List.of(1L, 2L, 3L, 4L, 5L);
+
+        ClusterStatus status = buildStatus();
+
+        assertThat(status.hints() + " " + status.problems())
+                .as("hints and problems")
+                .contains("rack1");
+    }
+
+    private ClusterStatus buildStatus() {
+        return ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1);
+    }
+}
