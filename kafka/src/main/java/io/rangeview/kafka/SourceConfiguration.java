@@ -107,6 +107,11 @@ final class SourceConfiguration extends AbstractConfig {
         return getString(TOPIC_PREFIX) + tableName;
     }
 
+    /** Returns the topic of the records that commit start positions. No table has that name. */
+    String getStartTopic() {
+        return getString(TOPIC_PREFIX) + "start-positions";
+    }
+
     CqlSession openSession() {
         ClassLoader pluginLoader = SourceConfiguration.class.getClassLoader();
         CqlSessionBuilder builder = CqlSession.builder()

@@ -38,18 +38,8 @@ class ConnectorIT {
     void deliversEachChangeOnceAcrossACrashOfTheWorkerAndARestartOfTheNode() throws Exception {
         try (var kafka = new KafkaProcesses(directory, HOST)) {
             kafka.startBroker();
-            Process worker = kafka.startWorker();
-            runRangeview(
-                    "cluster",
-                    "start",
-                    "--directory",
-                    getClusterDirectory(),
-                    "--nodes=1",
-                    "--ranges=8",
-                    "--memory=512m",
-                    "--address-prefix",
-                    ADDRESS_PREFIX,
-                    "--set=require_credentials=true");
+            Process worker = kafka.startWorker(true);
+            startCluster();
             executeCql("""
                     CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE TYPE k.address (city text, zip int);
@@ -59,8 +49,8 @@ class ConnectorIT {
                     GRANT SELECT ON KEYSPACE k TO reader;
                     INSERT INTO k.t (id, status, price, due, photo, stops, sizes, pair)
                         VALUES (0, 'new', 1.50, 1000, 0x0102, [{city: 'Oslo'}], {'a': 1}, (true, '10.0.0.1'));""");
-            createConnector(kafka);
-            try (var consumer = openConsumer(kafka)) {
+            createConnector(kafka, "required", "earliest");
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
                 ConsumerRecord<String, String> insert = readRecords(consumer, 1).getFirst();
                 assertThat(insert.key()).isEqualTo("{\"id\":0}");
                 assertThat(json.readTree(insert.value()).get("new")).isEqualTo(json.readTree("""
@@ -72,7 +62,7 @@ class ConnectorIT {
                 worker.destroyForcibly().waitFor();
                 executeCql(formatUpdates("delivered") + "TRUNCATE k.t;");
                 runRangeview("cluster", "stop", "--directory", getClusterDirectory());
-                kafka.startWorker();
+                kafka.startWorker(true);
                 runRangeview("cluster", "start", "--directory", getClusterDirectory());
                 executeCql("INSERT INTO k.t (id) VALUES (1); DELETE FROM k.t WHERE id = 1;");
 
@@ -85,21 +75,85 @@ class ConnectorIT {
         }
     }
 
+    @Test
+    void aConnectorThatStartedAtLatestDeliversTheChangesOfItsDowntime() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            kafka.startBroker();
+            Process worker = kafka.startWorker(false);
+            startCluster();
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE k.t (id int PRIMARY KEY, status text) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id) VALUES (0);""");
+            createConnector(kafka, "requested", "latest");
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                long startNanos = System.nanoTime();
+                do {
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                            .as("wait for the first record")
+                            .isLessThan(TIMEOUT);
+                    executeCql("UPDATE k.t SET status = 'started' WHERE id = 0");
+                } while (consumer.poll(Duration.ofSeconds(1)).isEmpty());
+                worker.destroyForcibly().waitFor();
+                executeCql("INSERT INTO k.t (id) VALUES (1)");
+                kafka.startWorker(false);
+
+                assertThat(readKeysUpTo(consumer, "{\"id\":1}")).contains("{\"id\":1}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    private static List<String> readKeysUpTo(KafkaConsumer<String, String> consumer, String lastKey) {
+        List<String> keys = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        while (!keys.contains(lastKey) && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+            consumer.poll(Duration.ofMillis(200)).forEach(record -> keys.add(record.key()));
+        }
+        return keys;
+    }
+
+    private void startCluster() throws Exception {
+        runRangeview(
+                "cluster",
+                "start",
+                "--directory",
+                getClusterDirectory(),
+                "--nodes=1",
+                "--ranges=8",
+                "--memory=512m",
+                "--address-prefix",
+                ADDRESS_PREFIX,
+                "--set=require_credentials=true");
+    }
+
     private static String formatUpdates(String status) {
         return IntStream.rangeClosed(1, 20)
                 .mapToObj(id -> "UPDATE k.t SET status = '" + status + "' WHERE id = " + id + ";")
                 .collect(Collectors.joining());
     }
 
-    private void createConnector(KafkaProcesses kafka) throws Exception {
+    private void createConnector(KafkaProcesses kafka, String exactlyOnceSupport, String start) throws Exception {
         String configuration = json.writeValueAsString(Map.of(
-                "connector.class", RangeviewSourceConnector.class.getName(),
-                "exactly.once.support", "required",
-                "rangeview.contact.points", HOST,
-                "rangeview.tables", "k.t",
-                "rangeview.username", "reader",
-                "rangeview.password", "connector-password",
-                "rangeview.trusted.certificate", getClusterDirectory() + "/cluster/ca.crt"));
+                "connector.class",
+                RangeviewSourceConnector.class.getName(),
+                "exactly.once.support",
+                exactlyOnceSupport,
+                "rangeview.start",
+                start,
+                "rangeview.contact.points",
+                HOST,
+                "rangeview.tables",
+                "k.t",
+                "rangeview.username",
+                "reader",
+                "rangeview.password",
+                "connector-password",
+                "rangeview.trusted.certificate",
+                getClusterDirectory() + "/cluster/ca.crt"));
         HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/config"))
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(configuration))
@@ -124,7 +178,7 @@ class ConnectorIT {
         throw new AssertionError("the worker did not accept the connector: " + lastFailure);
     }
 
-    private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka) {
+    private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka, String topic) {
         Map<String, Object> properties = Map.of(
                 "bootstrap.servers",
                 kafka.getBrokerAddress(),
@@ -133,7 +187,7 @@ class ConnectorIT {
                 "auto.offset.reset",
                 "earliest");
         var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
-        consumer.assign(List.of(new TopicPartition("rangeview.k.t", 0)));
+        consumer.assign(List.of(new TopicPartition(topic, 0)));
         return consumer;
     }
 

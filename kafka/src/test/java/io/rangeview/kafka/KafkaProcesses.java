@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
-/** One broker and one distributed worker with exactly-once support, as processes on a loopback address. */
+/** One broker and one distributed worker, as processes on a loopback address. */
 final class KafkaProcesses implements AutoCloseable {
     /** The worker must find these in the plugin's directory. */
     private static final Pattern PLUGIN_LIBRARY =
@@ -65,14 +65,15 @@ final class KafkaProcesses implements AutoCloseable {
         startJava("kafka.Kafka", file.toString());
     }
 
-    Process startWorker() throws IOException {
+    Process startWorker(boolean isExactlyOnce) throws IOException {
         Path file = Files.writeString(directory.resolve("worker.properties"), """
                 bootstrap.servers=%s
                 listeners=%s
                 plugin.path=%s
                 plugin.discovery=service_load
                 group.id=connect
-                exactly.once.source.support=enabled
+                exactly.once.source.support=%s
+                offset.flush.interval.ms=3600000
                 session.timeout.ms=4000
                 heartbeat.interval.ms=1000
                 scheduled.rebalance.max.delay.ms=0
@@ -89,7 +90,10 @@ final class KafkaProcesses implements AutoCloseable {
                 status.storage.replication.factor=1
                 status.storage.partitions=1
                 """.formatted(
-                        getBrokerAddress(), getWorkerUri(), System.getProperty("rangeview.plugins")));
+                        getBrokerAddress(),
+                        getWorkerUri(),
+                        System.getProperty("rangeview.plugins"),
+                        isExactlyOnce ? "enabled" : "disabled"));
         return startJava("org.apache.kafka.connect.cli.ConnectDistributed", file.toString());
     }
 

@@ -12,8 +12,6 @@ import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
 import io.rangeview.client.stream.StreamPosition;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,11 +135,11 @@ public final class ChangesCommand extends BaseCommand {
         }
     }
 
-    /** A position is saved only after its changes are printed, so a crash or a closed pipe repeats changes and loses none. */
+    /** A position is saved only after its changes are printed and synced, so a crash, a power loss or a closed pipe repeats changes and loses none. */
     private void printChanges(ChangeConsumer consumer, @Nullable CursorFile cursorFile)
             throws IOException, InterruptedException {
-        // System.out would hide a closed pipe or a full disk.
-        ChangeWriter writer = new ChangeWriter(new FileOutputStream(FileDescriptor.out));
+        ChangeOutput output = ChangeOutput.openStandardOutput();
+        ChangeWriter writer = new ChangeWriter(output.getStream());
         boolean hasUnsavedChanges = false;
         DriverException readFailure = null;
         try {
@@ -150,7 +148,7 @@ public final class ChangesCommand extends BaseCommand {
                 writer.writeChanges(changes);
                 hasUnsavedChanges |= !changes.isEmpty();
                 if (hasUnsavedChanges && cursorFile != null && cursorFile.isSaveDue()) {
-                    cursorFile.savePosition(consumer.getPosition());
+                    output.savePosition(cursorFile, consumer.getPosition());
                     hasUnsavedChanges = false;
                 }
             }
@@ -158,7 +156,7 @@ public final class ChangesCommand extends BaseCommand {
             readFailure = failure;
         }
         if (cursorFile != null) {
-            cursorFile.savePosition(consumer.getPosition());
+            output.savePosition(cursorFile, consumer.getPosition());
         }
         if (readFailure != null) {
             throw readFailure;

@@ -1,5 +1,8 @@
 package io.rangeview.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.storage.Directories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -104,6 +107,7 @@ public final class ExportOutput implements Closeable {
         if (file != null) {
             file.channel().force(false);
             Files.move(getPartialPath(file.target()), file.target(), StandardCopyOption.ATOMIC_MOVE);
+            Directories.sync(requireNonNull(file.target().toAbsolutePath().getParent()));
             file.checkpoint().deleteFile();
         }
     }
