@@ -73,6 +73,12 @@ public final class RangeMember implements StateMachine {
     /** Set from a report of drift until a snapshot is installed, or a clean self-check and a majority have confirmed the rows. */
     private boolean isSuspect;
 
+    /** Set while the member serves from stored rows whose image logs have a gap, and will ask for a snapshot once a peer serves. */
+    private boolean needsImages;
+
+    /** It asks once, because the peers may have no snapshot to give, and it does not serve meanwhile. */
+    private boolean hasRequestedImages;
+
     /** The position of the stored rows while this member is restoring and could return to them; otherwise null. */
     private @Nullable AppliedPosition fallbackPosition;
 
@@ -335,6 +341,7 @@ public final class RangeMember implements StateMachine {
                     state.getPosition().index());
             isSuspect = false;
             isStateLost = false;
+            hasRequestedImages = false;
             driftedTableIds = Set.of();
             sourceTimeoutNanos = MIN_SOURCE_TIMEOUT_NANOS;
         });
@@ -368,6 +375,9 @@ public final class RangeMember implements StateMachine {
             } else if (!restoreFromDamagedPeer(suspectReplica)) {
                 group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
             }
+        } else if (needsImages && suspectReplica.getVerifier().wasVerifiedSinceOpening()) {
+            hasRequestedImages = true;
+            startRestoring(suspectReplica.getPosition(), null, true);
         } else if (suspectReplica.getVerifier().wasVerifiedSinceOpening()
                 && suspectReplica.getAppliedIndex() >= applyFailures.getFailedIndex(getNodeId())) {
             setSuspect(false, suspectReplica.getPosition());
@@ -437,6 +447,8 @@ public final class RangeMember implements StateMachine {
             startRestoring(position, null, false);
             return;
         }
+        needsImages =
+                result.hasImageGap() && !hasRequestedImages && getReplicaIds().size() > 1;
         sourceTimeoutNanos = Math.min(2 * sourceTimeoutNanos, MAX_SOURCE_TIMEOUT_NANOS);
         serveAfterFlush(result.state(), reopened -> {
             long skippedIndex = applyFailures.findSkippedIndex(
@@ -486,6 +498,7 @@ public final class RangeMember implements StateMachine {
 
     private void startRestoring(AppliedPosition position, @Nullable SnapshotBase base, boolean isDrifted) {
         closeReplica();
+        needsImages = false;
         restoreStartNanos = environment.runtime().getNowNanos();
         outdatedCopyCount = isDrifted ? 0 : outdatedCopyCount;
         requiredFreeBytes = isDrifted ? requiredFreeBytes : 0;

@@ -18,15 +18,18 @@ import io.rangeview.table.changelog.RangeKeyspace.StateRecord;
 import io.rangeview.table.drift.StaleCheckpoint;
 import io.rangeview.table.image.ImageKeys;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.image.ImageLogGaps;
 import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.state.RangeState;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log and each image log after its last damaged
- * record. A range that has lost rows gets a restore marker. One that has lost a record after its checkpoint also gets a
+ * Copies what is readable of one base range from a damaged store to an empty one. It keeps the change log after its last damaged
+ * record. A range that has lost rows or images gets a restore marker. One that has lost a record after its checkpoint also gets a
  * {@link StaleCheckpoint}. It blocks on the disk.
  */
 public final class RangeSalvage {
@@ -53,7 +56,7 @@ public final class RangeSalvage {
     }
 
     /**
-     * Returns false if the copy lacks rows or state, so that a snapshot must replace it.
+     * Returns false if the copy lacks rows, images or state, so that a snapshot must replace it.
      *
      * @throws CorruptionException if a state record is unreadable, without which the replica cannot resume its Raft log
      */
@@ -152,20 +155,37 @@ public final class RangeSalvage {
 
         for (int tableId : state.getSchema().listBaseTableIds()) {
             for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
-                copyRecords(family, keyspace.getRowKeys(tableId));
+                copyRecords(family, keyspace.getRowKeys(tableId), (_, _) -> {});
             }
         }
         for (int logId : state.getSchema().listImageLogIds()) {
-            KeyRange keys = ImageKeys.getKeys(keyspace, logId, ImagePosition.MIN);
-            long previousRecordCount = copiedRecordCount;
-            copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false));
-            if (copiedRecordCount == previousRecordCount) {
-                new ImageLog(source, keyspace, logId)
-                        .startAfterEntry(state.getPosition().index(), writes);
-            }
+            copyImageLog(logId, state);
         }
         if (!isIntact) {
             new StoredRange(state.getEpoch(), state.getPosition(), null).writeRestoreMarker(keyspace, writes);
+        }
+    }
+
+    private void copyImageLog(int logId, RangeState state) {
+        var gaps = new ImageLogGaps(keyspace, logId);
+        copyRecords(Family.CHANGE_LOG, ImageKeys.getKeys(keyspace, logId, ImagePosition.MIN), gaps::addRecord);
+        var log = new ImageLog(source, keyspace, logId);
+        if (!isReadable(log::findStart)) {
+            isIntact = false;
+            gaps.markLostStart(state.getLeaderTimeMicros(), writes);
+        }
+        if (!isReadable(log::findEnd)) {
+            isIntact = false;
+            gaps.markLostEnd(state.getPosition().index(), state.getLeaderTimeMicros(), writes);
+        }
+    }
+
+    private boolean isReadable(Supplier<ImageLog.@Nullable Boundary> boundary) {
+        try {
+            return boundary.get() != null;
+        } catch (CorruptionException failure) {
+            checkIsSkippable(failure);
+            return false;
         }
     }
 
@@ -194,24 +214,27 @@ public final class RangeSalvage {
         target.accept(requiredRecords);
 
         KeyRange keys = keyspace.getChangeLogKeys(0).withEnd(keyspace.getChangeLogKey(checkpointIndex + 1));
-        boolean isWhole = copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false)) == null;
+        boolean isWhole =
+                copyUntilFailure(Family.CHANGE_LOG, new Scan(keys.start(), keys.end(), true, false), (_, _) -> {})
+                        == null;
         // Readers take the applied index from the last record.
         isIntact &= isWhole || copiedRecordCount > previousRecordCount;
     }
 
     /** A bulk scan reads ahead, and so fails early. Exact scans then approach the damage from both sides. */
-    private void copyRecords(Family family, KeyRange keys) {
-        Scan remainder = copyUntilFailure(family, new Scan(keys.start(), keys.end(), false, true));
+    private void copyRecords(Family family, KeyRange keys, BiConsumer<byte[], byte[]> recordListener) {
+        Scan remainder = copyUntilFailure(family, new Scan(keys.start(), keys.end(), false, true), recordListener);
         for (boolean isReversed : List.of(false, true)) {
             if (remainder != null) {
-                remainder = copyUntilFailure(family, new Scan(remainder.start(), remainder.end(), isReversed, false));
+                remainder = copyUntilFailure(
+                        family, new Scan(remainder.start(), remainder.end(), isReversed, false), recordListener);
             }
         }
         isIntact &= remainder == null;
     }
 
     /** Returns the part of {@code scan} that was not reached, or null. */
-    private @Nullable Scan copyUntilFailure(Family family, Scan scan) {
+    private @Nullable Scan copyUntilFailure(Family family, Scan scan, BiConsumer<byte[], byte[]> recordListener) {
         Scan remainder = scan;
         try (StoreIterator records =
                 source.openIterator(family, scan.start(), scan.end(), scan.isReversed(), scan.isBulkScan())) {
@@ -219,6 +242,9 @@ public final class RangeSalvage {
                 byte[] key = records.getKey();
                 byte[] value = scan.isBulkScan() ? records.getValue() : readValueIfIntact(records);
                 addRecord(family, key, value);
+                if (value != null) {
+                    recordListener.accept(key, value);
+                }
                 remainder = scan.continueAfter(key);
             }
             return null;

@@ -4,6 +4,8 @@ import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.storage.Store;
 import io.rangeview.table.drift.DamagedTables;
 import io.rangeview.table.drift.StaleCheckpoint;
+import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.image.ImageLogGaps;
 import io.rangeview.table.snapshot.RangeScan;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.transport.transfer.ChunkSource;
@@ -21,7 +23,9 @@ final class SelfCheck {
     private final Consumer<@Nullable Result> callback;
     private final Set<Integer> damagedTableIds = new TreeSet<>();
 
-    record Result(RangeState state, DamagedTables damagedTables) {}
+    private boolean hasImageGap;
+
+    record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap) {}
 
     /** {@code callback} gets null if the store has no state that describes its rows. It is not called once the member has closed. */
     SelfCheck(ReplicaEnvironment environment, Store store, RangeMember member, Consumer<@Nullable Result> callback) {
@@ -69,7 +73,7 @@ final class SelfCheck {
         }
         scan.close();
         if (!member.isClosed()) {
-            callback.accept(new Result(scan.getState(), new DamagedTables(damagedTableIds)));
+            callback.accept(new Result(scan.getState(), new DamagedTables(damagedTableIds), hasImageGap));
         }
     }
 
@@ -80,6 +84,15 @@ final class SelfCheck {
             damagedTableIds.add(scan.skipTable());
             return true;
         }
+        if (!hasMore) {
+            hasImageGap = !Boolean.FALSE.equals(
+                    CheckedRead.run(() -> findImageGap(scan)).value());
+        }
         return hasMore;
+    }
+
+    private boolean findImageGap(RangeScan scan) {
+        return scan.getState().getSchema().listImageLogIds().stream()
+                .anyMatch(logId -> ImageLogGaps.hasGap(new ImageLog(scan.getSnapshot(), member.getKeyspace(), logId)));
     }
 }

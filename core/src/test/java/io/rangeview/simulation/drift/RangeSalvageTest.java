@@ -416,8 +416,7 @@ final class RangeSalvageTest {
         return keys;
     }
 
-    private record DamagedReader(StoreReader store, byte[] damagedKey, CorruptionException failure)
-            implements StoreReader {
+    record DamagedReader(StoreReader store, byte[] damagedKey, CorruptionException failure) implements StoreReader {
         DamagedReader(StoreReader store, byte[] damagedKey) {
             this(store, damagedKey, new CorruptionException("block checksum mismatch"));
         }
