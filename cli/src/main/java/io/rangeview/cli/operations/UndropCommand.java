@@ -1,15 +1,22 @@
 package io.rangeview.cli.operations;
 
 import io.rangeview.admin.AdminClient;
+import io.rangeview.admin.ClusterStatus;
+import io.rangeview.admin.JobStatus;
 import io.rangeview.admin.UndropRequest;
 import io.rangeview.admin.UndropResponse;
+import io.rangeview.admin.ViewState;
 import io.rangeview.cli.client.ClusterClient;
+import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.command.QualifiedName;
+import io.rangeview.cli.console.Poller;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,10 +81,35 @@ public final class UndropCommand extends BaseCommand {
                     .println("WARNING: rows that were written during the undrop are in " + response.displacedTable()
                             + ". Copy them, and drop that table.");
         }
-        for (long jobId : response.buildJobIds()) {
-            JobStartingCommand.checkJobDone(client.waitUntilJobEnds(node.getJob(jobId)));
+        List<Long> jobIds = response.buildJobIds();
+        if (!jobIds.isEmpty()) {
+            client
+                    .waitForStatus("the views are built", Poller.NO_TIMEOUT, status -> findPendingBuild(status, jobIds))
+                    .jobs()
+                    .stream()
+                    .filter(job -> jobIds.contains(job.id()) && job.hasEnded())
+                    .forEach(JobStartingCommand::checkJobDone);
         }
         return ExitCode.OK;
+    }
+
+    /** The metadata keeps only the latest ended jobs, so a build that is absent has ended, unless {@code status} is older than all of them. */
+    private static Optional<String> findPendingBuild(ClusterStatus status, List<Long> jobIds) {
+        if (status.jobs().stream().noneMatch(job -> job.id() >= Collections.min(jobIds))) {
+            return Optional.of("the builds have not started");
+        }
+        return status.jobs().stream()
+                .filter(job -> jobIds.contains(job.id()) && !job.hasEnded() && !isAnsweringBesideDownNode(status, job))
+                .findFirst()
+                .map(JobReports::describeProgress);
+    }
+
+    /** A build also waits for members that are down, but its view answers without them. */
+    private static boolean isAnsweringBesideDownNode(ClusterStatus status, JobStatus build) {
+        return !status.nodes().stream().allMatch(ClusterStatus.NodeSummary::live)
+                && status.views().stream()
+                        .anyMatch(view -> view.name().equals(build.view())
+                                && (view.state() == ViewState.READY || view.state() == ViewState.DEGRADED));
     }
 
     private void checkOptions() {

@@ -1,6 +1,7 @@
 package io.rangeview.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,8 +69,26 @@ class ExhaustedDiskIT {
         assertNodeStartsOnFullDisk();
     }
 
+    @Test
+    @ExpectedFailure(message = "[log of the start on a full disk]")
+    void startsOnAVolumeWithoutFreeInodes() throws Exception {
+        Path directory = node.getDataDirectory();
+        long usedCount;
+        try (Stream<Path> paths = Files.walk(directory)) {
+            usedCount = paths.count();
+        }
+        SystemCommands.runCommand("mount", "-o", "remount,nr_inodes=" + usedCount, directory);
+        assertThatThrownBy(() -> Files.createFile(directory.resolve("other"))).hasMessageContaining("No space left");
+
+        assertNodeStarts();
+    }
+
     private void assertNodeStartsOnFullDisk() throws IOException, InterruptedException {
         cluster.getSmallDisk(node).fillDisk();
+        assertNodeStarts();
+    }
+
+    private void assertNodeStarts() throws IOException, InterruptedException {
         cluster.launchNodes(List.of(node));
 
         cluster.waitUntil(

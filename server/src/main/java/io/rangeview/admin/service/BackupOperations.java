@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.BackupList;
@@ -22,6 +23,7 @@ import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.query.api.QueryLimits;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Schema;
 import java.time.Duration;
 import java.time.Instant;
@@ -234,10 +236,12 @@ final class BackupOperations {
     static <T> T awaitStep(CompletableFuture<T> future, String timeoutMessage) {
         MetadataAccess.awaitResult(future.handle((_, _) -> true), timeoutMessage);
         if (future.isCompletedExceptionally()) {
+            Throwable failure = future.exceptionNow();
+            boolean mayHaveTakenEffect = failure instanceof RequestException exception
+                    && exception.getKind() == RequestException.Kind.TIMEOUT;
             throw new AdminException(
-                    HTTP_CONFLICT,
-                    String.valueOf(
-                            BackupException.fromFailure(future.exceptionNow()).getMessage()));
+                    mayHaveTakenEffect ? HTTP_UNAVAILABLE : HTTP_CONFLICT,
+                    String.valueOf(BackupException.fromFailure(failure).getMessage()));
         }
         return future.resultNow();
     }

@@ -6,6 +6,7 @@ import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,5 +24,20 @@ final class OmittedRowStatusTest {
 
         assertThat(view.omittedRows()).containsExactly("id = 7");
         assertThat(view.state()).as("state of the view").isEqualTo(ViewState.UNAVAILABLE);
+    }
+
+    /** The status page shows an outage, and takes its cause from the problems and hints. */
+    @Test
+    @ExpectedFailure(message = "[problems and hints]")
+    void problemNamesTheViewThatRefusesReadsForAnOversizedKey() {
+        FakeNode node = new FakeNode();
+        node.reportOmittedRow("id = 7");
+
+        ClusterStatus status = ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1);
+
+        assertThat(status.views().getFirst().state()).isEqualTo(ViewState.UNAVAILABLE);
+        assertThat(status.problems() + " " + status.hints())
+                .as("problems and hints")
+                .contains("ks.by_driver");
     }
 }
