@@ -6,6 +6,7 @@ import java.util.List;
 /** The leader of one term. It sends entries while its own copy is still being synced, and counts that copy after. */
 final class Leader implements Role {
     private static final byte[] EMPTY_PAYLOAD = new byte[0];
+    private static final int REPEATED_STEP_DOWN_TIMEOUT_FACTOR = 10;
 
     private final Replica replica;
     private final MemberTable members;
@@ -16,6 +17,7 @@ final class Leader implements Role {
     private boolean isHeartbeatDue = true;
     private boolean isVoter;
     private int removedTicks;
+    private int cutOffTicks;
     private long commitIndexAtLastHeartbeat;
 
     /** The commit index one to two heartbeat intervals ago. A member that holds it is caught up. */
@@ -144,8 +146,33 @@ final class Leader implements Role {
         if (removedTicks > replica.options.minElectionTicks()
                 || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()) {
             replica.becomeFollower(replica.getTerm(), Replica.NO_NODE);
+        } else {
+            stepDownIfCutOffFromFullVoters();
         }
         return true;
+    }
+
+    /**
+     * Witnesses keep this leader's quorum, but a command needs a second full voter. So it steps down if it reaches none, while the witnesses
+     * reach two. One that is elected again tries less often, because those two may not reach each other either.
+     */
+    private void stepDownIfCutOffFromFullVoters() {
+        cutOffTicks = isCutOffFromFullVoters() ? cutOffTicks + replica.options.heartbeatTicks() : 0;
+        int timeoutFactor = replica.isYielding() ? REPEATED_STEP_DOWN_TIMEOUT_FACTOR : 1;
+        if (cutOffTicks >= timeoutFactor * replica.options.getExclusionTicks()) {
+            replica.yieldLeadership();
+        }
+    }
+
+    private boolean isCutOffFromFullVoters() {
+        int indirectCount = 0;
+        for (ReplicationStream stream : members.getStreams()) {
+            if (stream.isFullVoter && members.isResponsive(stream)) {
+                return false;
+            }
+            indirectCount += stream.isFullVoter && exclusion.isReachedByOtherVoter(stream.followerId) ? 1 : 0;
+        }
+        return replica.witness == null && indirectCount >= 2;
     }
 
     @Override

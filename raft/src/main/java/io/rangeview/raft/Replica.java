@@ -56,6 +56,7 @@ final class Replica {
     private boolean isVerified;
     private boolean hasCaughtUp;
     private boolean isEligible = true;
+    private boolean isYielding;
     private long replicatedIndex;
 
     Replica(
@@ -110,7 +111,22 @@ final class Replica {
     }
 
     boolean isEligible() {
-        return isEligible && witness == null;
+        return isEligible && witness == null && !isYielding();
+    }
+
+    /** Steps down, and stays ineligible until another full voter is connected, so that no witness returns the leadership needlessly. */
+    void yieldLeadership() {
+        isYielding = true;
+        becomeFollower(getTerm(), NO_NODE);
+    }
+
+    boolean isYielding() {
+        Membership membership = getMembership();
+        isYielding = isYielding
+                && membership.voters().stream()
+                        .noneMatch(
+                                nodeId -> nodeId != id && membership.isFullVoter(nodeId) && isConnected.test(nodeId));
+        return isYielding;
     }
 
     void setEligible(boolean isEligible) {

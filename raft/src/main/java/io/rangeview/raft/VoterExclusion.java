@@ -68,9 +68,13 @@ final class VoterExclusion {
 
     /** Returns whether the voter would not be suspended now, however long it has been absent. */
     boolean isWaived(long nodeId) {
+        return replica.isReturnExpected.test(nodeId) || isReachedByOtherVoter(nodeId);
+    }
+
+    /** Returns whether the voter counts and is not connected to the leader, but was recently connected to another voter. */
+    boolean isReachedByOtherVoter(long nodeId) {
         Long responseTick = responseTicksByNodeId.get(nodeId);
-        return replica.isReturnExpected.test(nodeId)
-                || (responseTick != null && members.getTickCount() - responseTick < replica.options.minElectionTicks());
+        return responseTick != null && members.getTickCount() - responseTick < replica.options.minElectionTicks();
     }
 
     /** Returns whether a suspended voter has a further transition. It is cheap enough for every flush. */

@@ -44,6 +44,48 @@ class WitnessTest {
     }
 
     @Test
+    void leaderThatReachesOnlyWitnessesYieldsToTheOtherFullVoters() {
+        cutLinks(1, 2, 3);
+        group.tryCommit(6000);
+
+        long leaderId = group.getNode(4).getLeaderId();
+        assertThat(leaderId).isIn(2L, 3L);
+        long term = group.getNode(leaderId).getTerm();
+        long index = group.getNode(leaderId).getLastIndex();
+        group.tryCommit(40_000);
+        assertThat(group.getNode(leaderId).getTerm()).isEqualTo(term);
+        assertThat(group.getNode(leaderId).computeRedundantIndex()).isGreaterThan(index);
+
+        group.healNetwork();
+        group.runFor(2000);
+        group.getReplica(leaderId).handleInput(node -> node.transferLeadership(1));
+        group.runFor(1000);
+        assertThat(group.getNode(1).isLeader()).isTrue();
+    }
+
+    @Test
+    void leaderStaysIfTheWitnessesReachOnlyOneOtherFullVoter() {
+        long term = group.getNode(1).getTerm();
+        cutLinks(1, 2);
+        group.getReplica(3).crash();
+        group.tryCommit(40_000);
+
+        assertThat(group.getNode(1).isLeader()).isTrue();
+        assertThat(group.getNode(1).getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void fullVotersThatAllReachOnlyWitnessesRarelyChangeTheLeader() {
+        cutLinks(1, 2, 3);
+        cutLinks(2, 3);
+        group.tryCommit(30_000);
+        long term = group.getNode(4).getTerm();
+        group.tryCommit(60_000);
+
+        assertThat(group.getNode(4).getTerm() - term).isLessThan(10);
+    }
+
+    @Test
     void witnessesKeepEntriesThatOnlyOneFullReplicaHolds() {
         group.connectOnly(1L, 4L, 5L);
         group.tryCommit(1000);
@@ -157,6 +199,14 @@ class WitnessTest {
         group.getReplica(1).handleInput(node -> node.changeMembership(target));
         group.runFor(300);
         assertThat(group.checker.getCommittedPosition().membership()).isEqualTo(target);
+    }
+
+    private void cutLinks(long nodeId, long... peerIds) {
+        group.areProofsEnabled = true; // The replicas know their connections.
+        for (long peerId : peerIds) {
+            group.blockLink(nodeId, peerId);
+            group.blockLink(peerId, nodeId);
+        }
     }
 
     private void compactLogs(long... nodeIds) {
