@@ -126,17 +126,21 @@ final class BlobCollector {
         retireFiles(unreferencedFiles);
     }
 
-    /** A round frees its files only at its end, so its copies leave half of the free space to the Raft log and flushes. */
+    /**
+     * A round frees its files only at its end, so its copies leave half of the free space to the Raft log and flushes. Its first file may
+     * take all, because a full disk has only the {@linkplain BlobStore#computeCompactionReserveBytes reserve} for one file.
+     */
     private void selectFilesThatFit(List<BlobFile> candidates, ReferenceCount count) {
-        long maxBytes = freeBytes.getAsLong() / 2;
-        long remainingBytes = maxBytes;
+        long availableBytes = freeBytes.getAsLong();
+        long copiedBytes = 0;
         for (BlobFile file : candidates) {
-            if (count.getLiveBytes(file) <= remainingBytes) {
-                remainingBytes -= count.getLiveBytes(file);
+            long maxBytes = selectedFiles.isEmpty() ? availableBytes : availableBytes / 2;
+            if (copiedBytes + count.getLiveBytes(file) <= maxBytes) {
+                copiedBytes += count.getLiveBytes(file);
                 selectFile(file);
             }
         }
-        plannedRelocatedBytes = relocator.getRelocatedBytes() + maxBytes - remainingBytes;
+        plannedRelocatedBytes = relocator.getRelocatedBytes() + copiedBytes;
         if (selectedFiles.size() < candidates.size()) {
             schedule.recordChanges(0, false);
         }

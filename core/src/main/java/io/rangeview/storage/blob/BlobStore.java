@@ -68,6 +68,7 @@ public final class BlobStore implements AutoCloseable {
     private @Nullable CollectorThread collectorThread;
     private volatile @Nullable BlobCollector collector;
     private volatile long blobBytes;
+    private volatile long maxBlobFileBytes;
     private long reclaimedFlushCount = -1;
     private long nextReclaimNanos = System.nanoTime();
 
@@ -321,9 +322,9 @@ public final class BlobStore implements AutoCloseable {
         return disk;
     }
 
-    /** See {@link RocksStore#computeCompactionReserveBytes}. */
+    /** Returns the space for one {@linkplain RocksStore#computeCompactionReserveBytes compaction} or for the rewrite of any one blob file. */
     public long computeCompactionReserveBytes(long unflushedBytes) {
-        return database.computeCompactionReserveBytes(unflushedBytes);
+        return Math.max(database.computeCompactionReserveBytes(unflushedBytes), maxBlobFileBytes);
     }
 
     /** See {@link io.rangeview.storage.Store#estimateOverwriteBytes}. */
@@ -333,7 +334,7 @@ public final class BlobStore implements AutoCloseable {
         long overwrittenBytes = Math.max(
                 (long) (database.estimateFraction(Family.LARGE_CELLS, start, end) * blobBytes),
                 Math.min(blobBytes, sumFirstBlobLengths(start, end)));
-        // The collector rewrites a file only if its live records fit in half of the free space.
+        // The collector rewrites a file beside others only if their live records fit in half of the free space.
         long maxFileBytes = Math.max(targetFileBytes, files.getMaxFileBytes());
         long maxGrowthBytes = (long) (MAX_GARBAGE_FRACTION * blobBytes) + 2 * maxFileBytes;
         return database.estimateOverwriteBytes(start, end) + Math.min(overwrittenBytes, maxGrowthBytes);
@@ -358,6 +359,7 @@ public final class BlobStore implements AutoCloseable {
     public void refreshStatistics() {
         database.refreshStatistics();
         blobBytes = files.getByteCount();
+        maxBlobFileBytes = files.getMaxFileBytes();
     }
 
     @Override

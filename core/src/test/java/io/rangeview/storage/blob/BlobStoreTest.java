@@ -37,6 +37,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,32 @@ final class BlobStoreTest {
         assertThat(collector.getUsage().relocatedBytes()).isBetween(1L, freeBytes / 2);
         assertThat(measureBlobBytes()).isLessThan(LIVE_BYTES);
         assertCells(store, expectedCells);
+    }
+
+    @Test
+    void theReserveSufficesToFreeARangeThatSharesItsFiles() throws IOException {
+        writeCellsInFourFiles();
+        store.refreshStatistics();
+        long reserveBytes = store.computeCompactionReserveBytes(0);
+        store.writeDurably(
+                sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(100)), _ -> {}, () -> {});
+        expectedCells.headMap(100).clear();
+        collector = store.createCollector(_ -> {}, () -> reserveBytes);
+
+        collector.collectGarbage();
+
+        assertThat(measureBlobBytes()).isLessThan(LIVE_BYTES);
+        assertCells(store, expectedCells);
+    }
+
+    @Test
+    void reportsAMissingDirectoryAsDamageOfItsStore() {
+        IoUtil.delete(directory.toFile(), false);
+
+        assertThatThrownBy(() -> writeCells(_ -> true))
+                .isInstanceOfSatisfying(
+                        CorruptionException.class,
+                        damage -> assertThat(damage.getStoreDirectory()).isEqualTo(directory));
     }
 
     @Test
