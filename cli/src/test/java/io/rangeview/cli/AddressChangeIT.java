@@ -105,6 +105,31 @@ class AddressChangeIT {
         assertThat(readLog(3)).contains("belongs to the node at");
     }
 
+    /** The first node has its peers' former records, and the second has none. */
+    @Test
+    void clusterFormsOnceStaleAndMissingRecordsAreCurrent() throws Exception {
+        List<Integer> nodeNumbers = List.of(1, 2);
+        for (int number : nodeNumbers) {
+            writeConfiguration(number, Map.of("seeds", List.of("db1.test", "db2.test")));
+        }
+        writeHostsFiles(nodeNumbers, 1, 2);
+        initializeCluster(2);
+        startNodes(nodeNumbers);
+        Map<String, Long> originalIds = awaitNodeIdsByAddress(1);
+        stopNodes(nodeNumbers);
+
+        writeHostsFiles(List.of(1), 3, 2);
+        writeHostsFiles(List.of(2), NO_RECORD, 4);
+        for (int number : nodeNumbers) {
+            launchNode(number);
+            waitForLogText(number, "has changed");
+        }
+        writeHostsFiles(nodeNumbers, 3, 4);
+
+        waitForLogText(1, "Serving CQL");
+        assertThat(awaitNodeIdsByAddress(3).values()).containsExactlyInAnyOrderElementsOf(originalIds.values());
+    }
+
     @Test
     void nodeListensOnAnotherAddressThanItAdvertises() throws Exception {
         writeConfiguration(1, Map.of("listen_address", addressPrefix + 2));

@@ -202,7 +202,8 @@ final class SimulatedCluster {
                 disk.getNodeId(), "rack-" + index % 3, "machine-" + index, host, address.getPort(), 9042, 7180);
         List<InetSocketAddress> seeds =
                 IntStream.range(0, 3).mapToObj(SimulatedNetwork::getAddress).toList();
-        MetadataOptions options = MetadataOptions.createDefault(identity, self, disk.getNodeId() == founderId, seeds)
+        MetadataOptions options = MetadataOptions.createDefault(
+                        identity, self, disk.getNodeId() == founderId, () -> seeds)
                 .withNodeDownTimeout(NODE_DOWN_TIMEOUT)
                 .withBackgroundRepairInterval(Duration.ofMinutes(1))
                 .withMaxMovesPerReceiver(3)

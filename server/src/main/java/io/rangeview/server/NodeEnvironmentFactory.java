@@ -13,15 +13,12 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
-import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Translates a node's configuration into the options of its protocol logic. */
@@ -52,10 +49,11 @@ final class NodeEnvironmentFactory {
             DirectoryOrigin origin,
             List<ShardRuntime> shards,
             List<Transport> transports,
-            NodeStorage storage) {
+            NodeStorage storage,
+            SeedResolver seedResolver) {
         RocksStores stores = storage.awaitStores();
         return new NodeEnvironment(
-                createMetadataOptions(identity).withOrigin(origin),
+                createMetadataOptions(identity, seedResolver).withOrigin(origin),
                 shards,
                 transports,
                 storage.awaitLog(),
@@ -71,7 +69,7 @@ final class NodeEnvironmentFactory {
                 createNodeOptions());
     }
 
-    private MetadataOptions createMetadataOptions(NodeIdentity identity) {
+    private MetadataOptions createMetadataOptions(NodeIdentity identity, SeedResolver seedResolver) {
         NodeInfo self = new NodeInfo(
                 identity.nodeId(),
                 configuration.site(),
@@ -81,9 +79,7 @@ final class NodeEnvironmentFactory {
                 configuration.internodePort(),
                 configuration.cqlPort(),
                 configuration.adminPort());
-        List<InetSocketAddress> seeds = new ArrayList<>(configuration.seeds());
-        seeds.addAll(FormerPeers.listAddresses(directory, clusterIdentity.clusterId()));
-        return MetadataOptions.createDefault(clusterIdentity, self, identity.isFounder(), List.copyOf(seeds))
+        return MetadataOptions.createDefault(clusterIdentity, self, identity.isFounder(), seedResolver::getAddresses)
                 .withNodeDownTimeout(configuration.nodeDownTimeout())
                 .withBackgroundRepairInterval(configuration.backgroundRepairInterval())
                 .withVersionSupport(versionSupport)

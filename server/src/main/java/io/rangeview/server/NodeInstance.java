@@ -33,6 +33,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.FeatureVersionFile;
+import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
 import io.rangeview.server.directory.PeerRecord;
@@ -62,6 +63,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,6 +200,9 @@ final class NodeInstance {
         }
         Set<InetSocketAddress> originalAddresses = readOriginalAddresses();
         NodeIdentity identity = directory.loadIdentity(clusterIdentity.clusterId());
+        if (!identity.hasStarted()) {
+            configuration.checkHasKnownSeed();
+        }
         PeerRecord peerRecord = new PeerRecord(configuration.clusterDirectory(), identity.nodeId());
         DirectoryOrigin origin = new DirectoryOrigin(
                 directory.isCopied(identity) || peerRecord.isNewerThan(directory), originalAddresses);
@@ -234,7 +239,13 @@ final class NodeInstance {
                         directory,
                         diskMeter.getReservations(),
                         new VersionSupport(featureVersions, versionFile::raiseVersion))
-                .createEnvironment(identity, origin, runtime.getShards(), internodeServer.getTransports(), storage);
+                .createEnvironment(
+                        identity,
+                        origin,
+                        runtime.getShards(),
+                        internodeServer.getTransports(),
+                        storage,
+                        addResource(new SeedResolver(listSeeds())));
         storage.awaitStores().setWaitsForSpace(true);
         // Workers that wait for a flush must end before the runtime can.
         openResources.push(() -> storage.awaitStores().setWaitsForSpace(false));
@@ -254,6 +265,13 @@ final class NodeInstance {
             startRecordingPeers(startedNode.join(), runtime, peerRecord);
             serveUntilStopped(startedNode.join(), storage, identity, origin, runtime, internodeServer, security);
         }
+    }
+
+    private List<InetSocketAddress> listSeeds() {
+        return Stream.concat(
+                        configuration.seeds().stream(),
+                        FormerPeers.listAddresses(directory, clusterIdentity.clusterId()).stream())
+                .toList();
     }
 
     private StoreRecovery.MemberPosition readMemberPosition(long nodeId) {

@@ -142,7 +142,7 @@ final class MemberDiskEvidence implements DiskEvidence {
     }
 
     private boolean haveKnownNodesCheckedDisk() {
-        Set<InetSocketAddress> awaitedSeeds = new HashSet<>(options.seeds());
+        Set<InetSocketAddress> awaitedSeeds = new HashSet<>(options.seeds().get());
         awaitedSeeds.remove(options.self().getInternodeAddress());
         // A member is awaited by its id, and a former member not at all.
         members.forEach(member -> awaitedSeeds.remove(member.info().getInternodeAddress()));

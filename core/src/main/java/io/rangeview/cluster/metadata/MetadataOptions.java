@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  *
  * @param isFounder true only for the node id that creates the cluster; any other empty disk with this setting would
  *     create a second cluster
- * @param seeds internode addresses through which this node joins
+ * @param seeds returns the current internode addresses through which this node joins, without blocking; an unknown name is unresolved
  * @param nodeDownTimeout how long a member may be unreachable before its replicas are restored on the others
  * @param maxMovesPerReceiver the most base replicas that one node copies at a time
  * @param diskUsageSupplier called about once a second on a worker thread
@@ -23,7 +23,7 @@ public record MetadataOptions(
         NodeInfo self,
         boolean isFounder,
         DirectoryOrigin origin,
-        List<InetSocketAddress> seeds,
+        Supplier<List<InetSocketAddress>> seeds,
         Duration nodeDownTimeout,
         Duration backgroundRepairInterval,
         int maxMovesPerReceiver,
@@ -37,7 +37,7 @@ public record MetadataOptions(
     private static final int MAX_MOVES_PER_RECEIVER = 16;
 
     public static MetadataOptions createDefault(
-            ClusterIdentity identity, NodeInfo self, boolean isFounder, List<InetSocketAddress> seeds) {
+            ClusterIdentity identity, NodeInfo self, boolean isFounder, Supplier<List<InetSocketAddress>> seeds) {
         return new MetadataOptions(
                 identity,
                 self,

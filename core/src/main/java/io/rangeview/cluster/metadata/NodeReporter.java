@@ -139,7 +139,7 @@ final class NodeReporter {
             LOGGER.warn(
                     "This node has not joined yet, and reaches {} nodes through the seeds {}. 'seeds' must list a running member, and the metadata group must have a leader",
                     transport.getReachablePeers().size(),
-                    options.seeds());
+                    options.seeds().get());
         }
     }
 

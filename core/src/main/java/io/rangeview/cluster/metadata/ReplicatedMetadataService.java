@@ -80,10 +80,12 @@ public final class ReplicatedMetadataService implements MetadataService {
     private final StalenessBarrier stalenessBarrier;
     private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
     private final List<Runnable> confirmationListeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> seedListeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<RemovedNode> removal = new CompletableFuture<>();
     private volatile ClusterMetadata metadata;
     private volatile long leaderId;
     private boolean isUpgradeCommandPending;
+    private List<InetSocketAddress> announcedSeeds;
 
     /**
      * Reads {@code file}, and so blocks.
@@ -100,6 +102,7 @@ public final class ReplicatedMetadataService implements MetadataService {
         this.runtime = runtime;
         this.transport = transport;
         this.options = options;
+        announcedSeeds = options.seeds().get();
         replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas, options.versionSupport());
         channel = new RpcChannel<>(runtime, transport, Channel.METADATA);
         forwarder = new CommandForwarder(runtime, channel, replica);
@@ -128,7 +131,9 @@ public final class ReplicatedMetadataService implements MetadataService {
     /** Keeps {@code shardTransport}, which belongs to {@code loop}, connected to the seeds and all other members. */
     public void maintainPeerAddresses(EventLoop loop, Transport shardTransport) {
         List<NodeInfo> knownNodes = new ArrayList<>(List.of(options.self()));
-        loop.execute(() -> shardTransport.setPeerAddresses(listPeerAddresses(knownNodes)));
+        Runnable update = () -> loop.execute(() -> shardTransport.setPeerAddresses(listPeerAddresses(knownNodes)));
+        seedListeners.add(update);
+        update.run();
         addListener(loop, latest -> {
             List<NodeInfo> nodes = latest.members().stream().map(Member::info).toList();
             if (!nodes.equals(knownNodes)) {
@@ -286,6 +291,7 @@ public final class ReplicatedMetadataService implements MetadataService {
     }
 
     private void handleTick() {
+        announceSeedsIfChanged();
         updateRoleLease();
         roleLease.handleTick();
         stalenessBarrier.handleTick(metadata, leaderId == runtime.nodeId());
@@ -294,6 +300,15 @@ public final class ReplicatedMetadataService implements MetadataService {
         reader.advanceReads();
         reporter.sendReportIfDue();
         leader.performDuties();
+    }
+
+    private void announceSeedsIfChanged() {
+        List<InetSocketAddress> seeds = options.seeds().get();
+        if (!seeds.equals(announcedSeeds)) {
+            LOGGER.info("The seeds now have the addresses {}", seeds);
+            announcedSeeds = seeds;
+            seedListeners.forEach(Runnable::run);
+        }
     }
 
     private void submitUpgradeCommandIfDue() {
@@ -335,7 +350,8 @@ public final class ReplicatedMetadataService implements MetadataService {
     }
 
     private List<InetSocketAddress> listPeerAddresses(List<NodeInfo> nodes) {
-        Set<InetSocketAddress> addresses = new LinkedHashSet<>(options.seeds());
+        Set<InetSocketAddress> addresses = new LinkedHashSet<>(options.seeds().get());
+        addresses.removeIf(InetSocketAddress::isUnresolved);
         nodes.stream()
                 .filter(node -> node.id() != runtime.nodeId())
                 .forEach(node -> addresses.add(node.getInternodeAddress()));

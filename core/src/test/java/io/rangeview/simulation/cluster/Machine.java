@@ -22,6 +22,7 @@ import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.view.gate.ViewGate;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -287,8 +288,8 @@ public final class Machine {
                 SimulatedNetwork.PORT,
                 9042,
                 7180);
-        return MetadataOptions.createDefault(
-                        shape.identity(), self, nodeId == cluster.getFounderId(), cluster.getSeedAddresses())
+        List<InetSocketAddress> seeds = cluster.getSeedAddresses();
+        return MetadataOptions.createDefault(shape.identity(), self, nodeId == cluster.getFounderId(), () -> seeds)
                 .withDiskUsageSupplier(() -> new DiskUsage(
                         Math.max(0, freeDiskBytes.getAsLong() - DiskReservations.MIN_BULK_HEADROOM_BYTES),
                         diskUsage.usedBytes()))

@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -109,7 +108,9 @@ public record NodeConfiguration(
                 internodePort,
                 reader.readInt("cql_port", DEFAULT_CQL_PORT, 1, MAX_PORT),
                 reader.readInt("admin_port", DEFAULT_ADMIN_PORT, 1, MAX_PORT),
-                parseSeeds(reader.readStringList("seeds"), new InetSocketAddress(address, internodePort)),
+                reader.readStringList("seeds").stream()
+                        .map(seed -> parseSeed(seed, internodePort))
+                        .toList(),
                 MemoryBudget.parseSize(reader.readString("memory", "1g"))
                         .withExtraRowCacheBytes(reader.readByteCount("extra_row_cache_memory", 0)),
                 reader.readInt(
@@ -163,24 +164,15 @@ public record NodeConfiguration(
         }
     }
 
-    /** A stopped machine can lose its DNS record, so an unknown host is an error only if no other node is known. */
-    private static List<InetSocketAddress> parseSeeds(List<String> seeds, InetSocketAddress ownAddress) {
-        List<InetSocketAddress> addresses = new ArrayList<>();
-        ConfigurationException unknownHost = null;
-        for (String seed : seeds) {
-            try {
-                addresses.add(parseSeed(seed, ownAddress.getPort()));
-            } catch (ConfigurationException exception) {
-                if (!(exception.getCause() instanceof UnknownHostException)) {
-                    throw exception;
-                }
-                unknownHost = exception;
-            }
+    /** A stopped machine can lose its DNS record, so an unknown host is an error only for a node that must join, and knows no other. */
+    public void checkHasKnownSeed() {
+        List<InetSocketAddress> otherSeeds = seeds.stream()
+                .filter(seed -> !seed.equals(getInternodeAddress()))
+                .toList();
+        if (!otherSeeds.isEmpty() && otherSeeds.stream().allMatch(InetSocketAddress::isUnresolved)) {
+            throw new ConfigurationException(
+                    "seeds has the unknown host '" + otherSeeds.getLast().getHostString() + "'");
         }
-        if (unknownHost != null && addresses.stream().allMatch(ownAddress::equals)) {
-            throw unknownHost;
-        }
-        return List.copyOf(addresses);
     }
 
     /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */
@@ -188,10 +180,22 @@ public record NodeConfiguration(
         int colonIndex = seed.lastIndexOf(':');
         boolean hasPort = colonIndex > 0 && (seed.indexOf(':') == colonIndex || seed.charAt(colonIndex - 1) == ']');
         if (!hasPort) {
-            return new InetSocketAddress(resolveAddress("seeds", seed), defaultPort);
+            return resolveSeed(seed, defaultPort);
         }
         int port = SettingReader.parseInt("the port of seed " + seed, seed.substring(colonIndex + 1), 1, MAX_PORT);
-        return new InetSocketAddress(resolveAddress("seeds", seed.substring(0, colonIndex)), port);
+        return resolveSeed(seed.substring(0, colonIndex), port);
+    }
+
+    /** Returns an unresolved address if {@code host} is unknown. */
+    private static InetSocketAddress resolveSeed(String host, int port) {
+        try {
+            return new InetSocketAddress(resolveAddress("seeds", host), port);
+        } catch (ConfigurationException exception) {
+            if (exception.getCause() instanceof UnknownHostException) {
+                return InetSocketAddress.createUnresolved(host, port);
+            }
+            throw exception;
+        }
     }
 
     private static InetAddress resolveAddress(String key, String host) {
