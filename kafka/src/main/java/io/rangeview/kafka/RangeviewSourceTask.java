@@ -2,12 +2,9 @@ package io.rangeview.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
-import com.datastax.oss.driver.api.core.auth.AuthenticationException;
-import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
-import java.security.cert.CertificateException;
+import io.rangeview.client.stream.ConnectionFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,7 @@ import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
 
-/** Reads its tables in turn. It outwaits any outage of the cluster, and fails if a cursor has expired or a request is invalid. */
+/** Reads its tables in turn. It outwaits any outage of the cluster, and fails if a cursor has expired or a request or the login is refused. */
 public final class RangeviewSourceTask extends SourceTask {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
     private static final long RECONNECTION_DELAY_MILLIS = 1000;
@@ -43,7 +40,7 @@ public final class RangeviewSourceTask extends SourceTask {
         try {
             openSources(requireNonNull(configuration));
         } catch (DriverException failure) {
-            if (isPermanent(failure)) {
+            if (ConnectionFailures.isPermanent(failure)) {
                 throw failure;
             }
             Thread.sleep(RECONNECTION_DELAY_MILLIS);
@@ -74,17 +71,5 @@ public final class RangeviewSourceTask extends SourceTask {
             sources.add(
                     new TableSource(session, tableNames.get(sources.size()), settings, context.offsetStorageReader()));
         }
-    }
-
-    private static boolean isPermanent(@Nullable Throwable failure) {
-        if (failure instanceof AllNodesFailedException allNodes) {
-            return allNodes.getAllErrors().values().stream()
-                    .flatMap(List::stream)
-                    .anyMatch(RangeviewSourceTask::isPermanent);
-        }
-        return failure instanceof QueryValidationException
-                || failure instanceof AuthenticationException
-                || failure instanceof CertificateException
-                || (failure != null && isPermanent(failure.getCause()));
     }
 }

@@ -23,9 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableSource {
     private static final String POSITION_KEY = "position";
+    private static final String RANGE_KEY = "range";
+    private static final String CURSOR_KEY = "cursor";
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ChangeStream stream;
+    private final SourceConfiguration configuration;
     private final OffsetStorageReader storedOffsets;
     private final Map<String, String> sourcePartition;
     private final String topic;
@@ -35,7 +38,8 @@ final class TableSource {
     /** Null while the table waits for the commit of its start position. */
     private @Nullable ChangeConsumer consumer;
 
-    private Map<String, String> offset = Map.of();
+    /** The position before the current page. */
+    private String positionText = "";
 
     TableSource(
             CqlSession session,
@@ -49,13 +53,18 @@ final class TableSource {
                 tableName.substring(dotIndex + 1),
                 configuration.getColumnNames());
         this.storedOffsets = storedOffsets;
+        this.configuration = configuration;
         sourcePartition = createSourcePartition(tableName);
         topic = configuration.getTopic(tableName);
         if (!tryStartAtStoredOffset()) {
             StreamPosition position =
                     configuration.startsAtEarliest() ? stream.readEarliestPosition() : stream.readLatestPosition();
             startRecord = new SourceRecord(
-                    sourcePartition, createOffset(position), configuration.getStartTopic(), null, null);
+                    sourcePartition,
+                    Map.of(POSITION_KEY, position.formatText()),
+                    configuration.getStartTopic(),
+                    null,
+                    null);
             if (configuration.startsAtEarliest()) {
                 startConsumer(position);
             }
@@ -83,21 +92,28 @@ final class TableSource {
     private boolean tryStartAtStoredOffset() {
         Map<String, Object> storedOffset = storedOffsets.offset(sourcePartition);
         if (storedOffset != null) {
-            startConsumer(StreamPosition.parseText(String.valueOf(storedOffset.get(POSITION_KEY))));
+            startConsumer(parseOffset(storedOffset));
         }
         return storedOffset != null;
     }
 
     private void startConsumer(StreamPosition position) {
-        consumer = stream.createConsumer(position, ChronoUnit.FOREVER.getDuration());
-        offset = createOffset(position);
+        consumer = stream.createConsumer(position, ChronoUnit.FOREVER.getDuration(), configuration::openSession);
+        positionText = position.formatText();
     }
 
-    private static Map<String, String> createOffset(StreamPosition position) {
-        return Map.of(POSITION_KEY, position.formatText());
+    private static StreamPosition parseOffset(Map<String, Object> offset) {
+        StreamPosition position = StreamPosition.parseText(String.valueOf(offset.get(POSITION_KEY)));
+        return offset.containsKey(CURSOR_KEY)
+                ? position.withCursor(
+                        Integer.parseInt(String.valueOf(offset.get(RANGE_KEY))), String.valueOf(offset.get(CURSOR_KEY)))
+                : position;
     }
 
-    /** Only the last record of a page has the position after it. So a restart within a page repeats that page. */
+    /**
+     * Each record has the position after itself, because the worker stores no offset of a record that a transformation drops. A page is of one range, so
+     * all but its last record share the text of the position before it, and add their cursor.
+     */
     private void pollChanges(ChangeConsumer consumer, Duration timeout, List<SourceRecord> records)
             throws InterruptedException {
         List<Change> changes = consumer.pollChanges(timeout);
@@ -107,8 +123,18 @@ final class TableSource {
             if (converter == null || !converter.getLayout().equals(change.getLayout())) {
                 converter = new RecordConverter(change.getLayout());
             }
+            Map<String, String> offset;
             if (index == changes.size() - 1) {
-                offset = createOffset(consumer.getPosition());
+                positionText = consumer.getPosition().formatText();
+                offset = Map.of(POSITION_KEY, positionText);
+            } else {
+                offset = Map.of(
+                        POSITION_KEY,
+                        positionText,
+                        RANGE_KEY,
+                        String.valueOf(change.getRangeIndex()),
+                        CURSOR_KEY,
+                        change.getCursor());
             }
             records.add(new SourceRecord(
                     sourcePartition,

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -49,7 +50,7 @@ class ConnectorIT {
                     GRANT SELECT ON KEYSPACE k TO reader;
                     INSERT INTO k.t (id, status, price, due, photo, stops, sizes, pair)
                         VALUES (0, 'new', 1.50, 1000, 0x0102, [{city: 'Oslo'}], {'a': 1}, (true, '10.0.0.1'));""");
-            createConnector(kafka, "required", "earliest");
+            createConnector(kafka, Map.of("exactly.once.support", "required"));
             try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
                 ConsumerRecord<String, String> insert = readRecords(consumer, 1).getFirst();
                 assertThat(insert.key()).isEqualTo("{\"id\":0}");
@@ -87,7 +88,7 @@ class ConnectorIT {
                     CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
                     GRANT SELECT ON KEYSPACE k TO reader;
                     INSERT INTO k.t (id) VALUES (0);""");
-            createConnector(kafka, "requested", "latest");
+            createConnector(kafka, Map.of("rangeview.start", "latest"));
             try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
                 long startNanos = System.nanoTime();
                 do {
@@ -101,6 +102,45 @@ class ConnectorIT {
                 kafka.startWorker(false);
 
                 assertThat(readKeysUpTo(consumer, "{\"id\":1}")).contains("{\"id\":1}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
+    void repeatsNoChangeOfAPageWhoseLastRecordATransformationDrops() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            kafka.startBroker();
+            Process worker = kafka.startWorker(true);
+            startCluster();
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE k.t (id int, stop int, PRIMARY KEY (id, stop)) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id, stop) VALUES (0, 1);
+                    INSERT INTO k.t (id, stop) VALUES (0, 2);
+                    DELETE FROM k.t WHERE id = 0 AND stop = 1;""");
+            createConnector(
+                    kafka,
+                    Map.of(
+                            "transforms", "unwrap,drop",
+                            "transforms.unwrap.type", "org.apache.kafka.connect.transforms.ExtractField$Value",
+                            "transforms.unwrap.field", "new",
+                            "transforms.drop.type", "org.apache.kafka.connect.transforms.Filter",
+                            "transforms.drop.predicate", "tombstone",
+                            "predicates", "tombstone",
+                            "predicates.tombstone.type",
+                                    "org.apache.kafka.connect.transforms.predicates.RecordIsTombstone"));
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                readRecords(consumer, 2);
+                worker.destroyForcibly().waitFor();
+                executeCql("INSERT INTO k.t (id, stop) VALUES (0, 3)");
+                kafka.startWorker(true);
+
+                String newKey = "{\"id\":0,\"stop\":3}";
+                assertThat(readKeysUpTo(consumer, newKey)).containsExactly(newKey);
             }
         } finally {
             runRangeview("cluster", "stop", "--directory", getClusterDirectory());
@@ -136,14 +176,10 @@ class ConnectorIT {
                 .collect(Collectors.joining());
     }
 
-    private void createConnector(KafkaProcesses kafka, String exactlyOnceSupport, String start) throws Exception {
-        String configuration = json.writeValueAsString(Map.of(
+    private void createConnector(KafkaProcesses kafka, Map<String, String> furtherSettings) throws Exception {
+        Map<String, String> settings = new HashMap<>(Map.of(
                 "connector.class",
                 RangeviewSourceConnector.class.getName(),
-                "exactly.once.support",
-                exactlyOnceSupport,
-                "rangeview.start",
-                start,
                 "rangeview.contact.points",
                 HOST,
                 "rangeview.tables",
@@ -154,6 +190,8 @@ class ConnectorIT {
                 "connector-password",
                 "rangeview.trusted.certificate",
                 getClusterDirectory() + "/cluster/ca.crt"));
+        settings.putAll(furtherSettings);
+        String configuration = json.writeValueAsString(settings);
         HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/config"))
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(configuration))

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -85,7 +86,8 @@ public final class ChangesCommand extends BaseCommand {
         checkOptionRange("--retry-timeout", timeoutSeconds, 0, Integer.MAX_VALUE);
         CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
         StreamPosition position = cursorFile == null ? null : cursorFile.loadPosition();
-        try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {
+        Supplier<CqlSession> sessionFactory = connection.createSessionFactory(REQUEST_TIMEOUT);
+        try (CqlSession session = sessionFactory.get()) {
             ChangeStream stream = new ChangeStream(
                     session,
                     tableName.keyspace(),
@@ -95,7 +97,8 @@ public final class ChangesCommand extends BaseCommand {
                 position = readStartPosition(stream, cursorFile, timeoutSeconds);
             }
             Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting, "changes-shutdown"));
-            printChanges(stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds)), cursorFile);
+            printChanges(
+                    stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds), sessionFactory), cursorFile);
         } finally {
             completion.countDown();
         }
@@ -141,7 +144,7 @@ public final class ChangesCommand extends BaseCommand {
         ChangeOutput output = ChangeOutput.openStandardOutput();
         ChangeWriter writer = new ChangeWriter(output.getStream());
         boolean hasUnsavedChanges = false;
-        DriverException readFailure = null;
+        RuntimeException readFailure = null;
         try {
             while (!isStopRequested && (isFollowing || !consumer.hasCaughtUp())) {
                 List<Change> changes = consumer.pollChanges(POLL_TIMEOUT, MAX_CHANGES_PER_WRITE);
@@ -152,7 +155,7 @@ public final class ChangesCommand extends BaseCommand {
                     hasUnsavedChanges = false;
                 }
             }
-        } catch (DriverException failure) {
+        } catch (DriverException | CommandException failure) {
             readFailure = failure;
         }
         if (cursorFile != null) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,15 +64,33 @@ public class ConnectionArguments extends LoginArguments {
     /** With {@code isTlsDisabled}, the password of {@code --username} is sent unencrypted. */
     final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified)
             throws IOException {
+        return createSessionFactory(requestTimeout, isTlsDisabled, isAddressUnverified)
+                .get();
+    }
+
+    /** All sessions of the result have the credentials that this call reads. */
+    final Supplier<CqlSession> createSessionFactory(
+            Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified) throws IOException {
         InetSocketAddress unresolved = findAddress(LocalNode::cqlPort, NodeConfiguration.DEFAULT_CQL_PORT);
         InetSocketAddress address = resolveAddress(unresolved.getHostString(), unresolved.getPort());
         ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
-        // For this application name the server sends the cause of a refusal in a form that the driver keeps.
-        CqlSessionBuilder builder = CqlSessions.createBuilder(
-                List.of(address), credentials, !isAddressUnverified, requestTimeout, CqlServer.SHELL_APPLICATION_NAME);
-        if (isTlsDisabled && userName != null) {
-            builder = builder.withAuthCredentials(userName, readPassword());
-        }
+        String plainUserName = isTlsDisabled ? userName : null;
+        String plainPassword = plainUserName == null ? "" : readPassword();
+        return () -> {
+            // For this application name the server sends the cause of a refusal in a form that the driver keeps.
+            CqlSessionBuilder builder = CqlSessions.createBuilder(
+                    List.of(address),
+                    credentials,
+                    !isAddressUnverified,
+                    requestTimeout,
+                    CqlServer.SHELL_APPLICATION_NAME);
+            return buildSession(
+                    plainUserName == null ? builder : builder.withAuthCredentials(plainUserName, plainPassword),
+                    address);
+        };
+    }
+
+    private static CqlSession buildSession(CqlSessionBuilder builder, InetSocketAddress address) {
         try {
             return builder.build();
         } catch (AllNodesFailedException failure) {

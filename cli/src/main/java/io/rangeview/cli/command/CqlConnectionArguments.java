@@ -3,6 +3,7 @@ package io.rangeview.cli.command;
 import com.datastax.oss.driver.api.core.CqlSession;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The connection options of the commands that use only CQL, and so also work against Cassandra. */
@@ -19,6 +20,10 @@ public final class CqlConnectionArguments extends ConnectionArguments {
     boolean isAddressUnverified;
 
     public CqlSession openCqlSession(Duration requestTimeout) throws IOException {
+        return createSessionFactory(requestTimeout).get();
+    }
+
+    public Supplier<CqlSession> createSessionFactory(Duration requestTimeout) throws IOException {
         if (isTlsDisabled && (userName == null || trustedCertificateFile != null)) {
             throw createUsageError("--no-tls needs --username, and excludes --trusted-certificate");
         }
@@ -26,6 +31,6 @@ public final class CqlConnectionArguments extends ConnectionArguments {
             throw createUsageError(
                     "--username needs --trusted-certificate, or --no-tls to send the password unencrypted");
         }
-        return openCqlSession(requestTimeout, isTlsDisabled, isAddressUnverified);
+        return createSessionFactory(requestTimeout, isTlsDisabled, isAddressUnverified);
     }
 }

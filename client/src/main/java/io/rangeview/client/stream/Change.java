@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One change of a row or of a partition's static cells, or one truncation of the whole table. */
 public final class Change {
+    /** The {@link #getRangeIndex} of a truncation. */
+    public static final int ALL_RANGES = -1;
+
     private final Operation operation;
     private final Row row;
     private final ChangeLayout layout;
+    private final int rangeIndex;
 
     /** What has happened to the row. The expiry of only some of its values is an update. */
     public enum Operation {
@@ -42,7 +46,8 @@ public final class Change {
         }
     }
 
-    Change(Operation operation, Row row, ChangeLayout layout) {
+    Change(Operation operation, Row row, ChangeLayout layout, int rangeIndex) {
+        this.rangeIndex = rangeIndex;
         this.operation = operation;
         this.row = row;
         this.layout = layout;
@@ -55,6 +60,15 @@ public final class Change {
     /** Returns the result row, whose columns have names such as {@code key_id}, {@code old_status} and {@code new_status}. */
     public Row getRow() {
         return row;
+    }
+
+    /** With {@link #getCursor}, the arguments of {@link StreamPosition#withCursor} that pass this change, unless it is a truncation. */
+    public int getRangeIndex() {
+        return rangeIndex;
+    }
+
+    public String getCursor() {
+        return requireNonNull(row.getString(ResultColumns.CURSOR));
     }
 
     public ChangeLayout getLayout() {

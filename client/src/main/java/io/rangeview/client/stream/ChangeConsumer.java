@@ -2,6 +2,7 @@ package io.rangeview.client.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
@@ -39,8 +40,10 @@ public final class ChangeConsumer {
     private static final int FULL_PAGE_WEIGHT = 8;
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long CONNECTION_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Function<String, CompletionStage<AsyncResultSet>> pageReader;
+    private final Runnable connectionCheck;
     private final long retryTimeoutNanos;
     private final List<RangeReader> ranges = new ArrayList<>();
     private final Queue<RangeReader> scheduledRanges =
@@ -50,8 +53,10 @@ public final class ChangeConsumer {
     private @Nullable OpenPage currentPage;
     private long generation;
     private int pendingWeight;
+    private long nextConnectionCheckNanos = System.nanoTime();
 
     private static final class RangeReader {
+        private final int index;
         private String cursor;
         private long nextReadNanos = System.nanoTime();
         private @Nullable Long firstFailureNanos;
@@ -61,7 +66,8 @@ public final class ChangeConsumer {
         /** The next row if it has a later generation. The range then waits for the others. */
         private @Nullable Row blockedRow;
 
-        RangeReader(String cursor) {
+        RangeReader(int index, String cursor) {
+            this.index = index;
             this.cursor = cursor;
         }
     }
@@ -89,12 +95,14 @@ public final class ChangeConsumer {
 
     ChangeConsumer(
             Function<String, CompletionStage<AsyncResultSet>> pageReader,
+            Runnable connectionCheck,
             StreamPosition position,
             Duration retryTimeout) {
         this.pageReader = pageReader;
+        this.connectionCheck = connectionCheck;
         this.retryTimeoutNanos = TimeUnit.NANOSECONDS.convert(retryTimeout);
         this.generation = position.getGeneration();
-        position.getCursors().forEach(cursor -> ranges.add(new RangeReader(cursor)));
+        position.getCursors().forEach(cursor -> ranges.add(new RangeReader(ranges.size(), cursor)));
         scheduledRanges.addAll(ranges);
     }
 
@@ -192,7 +200,7 @@ public final class ChangeConsumer {
             // On a replica that has trimmed less, the earliest cursor can start in an earlier generation.
             if (operation != Change.Operation.TRUNCATE && rowGeneration == generation) {
                 page.layout = page.layout == null ? new ChangeLayout(row.getColumnDefinitions()) : page.layout;
-                changes.add(new Change(operation, row, page.layout));
+                changes.add(new Change(operation, row, page.layout, range.index));
             }
         }
         range.nextReadNanos = System.nanoTime();
@@ -229,7 +237,8 @@ public final class ChangeConsumer {
             range.blockedRow = null;
         }
         scheduledRanges.addAll(ranges);
-        return new Change(Change.Operation.TRUNCATE, row, new ChangeLayout(row.getColumnDefinitions()));
+        return new Change(
+                Change.Operation.TRUNCATE, row, new ChangeLayout(row.getColumnDefinitions()), Change.ALL_RANGES);
     }
 
     private void throwUnlessRetriable(RangeReader range, CompletionException failure) {
@@ -241,6 +250,20 @@ public final class ChangeConsumer {
         if (cause instanceof QueryValidationException || nowNanos - range.firstFailureNanos >= retryTimeoutNanos) {
             throw cause instanceof RuntimeException ? (RuntimeException) cause : failure;
         }
+        if (cause instanceof AllNodesFailedException && nowNanos - nextConnectionCheckNanos >= 0) {
+            checkConnection();
+        }
+    }
+
+    private void checkConnection() {
+        try {
+            connectionCheck.run();
+        } catch (RuntimeException failure) {
+            if (ConnectionFailures.isPermanent(failure)) {
+                throw failure;
+            }
+        }
+        nextConnectionCheckNanos = System.nanoTime() + CONNECTION_CHECK_INTERVAL_NANOS;
     }
 
     /** Bypasses the driver's codecs, whose lookup and decoder cost more than the rest of a change. */

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The change stream of one table. Thread-safe. */
@@ -42,7 +45,22 @@ public final class ChangeStream {
 
     /** @param retryTimeout how long the reads of one range may fail before {@link ChangeConsumer#pollChanges} throws */
     public ChangeConsumer createConsumer(StreamPosition position, Duration retryTimeout) {
-        return new ChangeConsumer(cursor -> session.executeAsync(createStatement(cursor)), position, retryTimeout);
+        return new ChangeConsumer(this::readPage, () -> {}, position, retryTimeout);
+    }
+
+    /**
+     * As {@link #createConsumer(StreamPosition, Duration)}. The driver reports a refused reconnection like an outage. So while no node is available, this consumer opens
+     * another session every few seconds, and {@link ChangeConsumer#pollChanges} throws its failure if that {@linkplain ConnectionFailures#isPermanent is permanent}.
+     *
+     * @param sessionFactory uses the credentials of this stream's session
+     */
+    public ChangeConsumer createConsumer(
+            StreamPosition position, Duration retryTimeout, Supplier<CqlSession> sessionFactory) {
+        return new ChangeConsumer(this::readPage, () -> sessionFactory.get().close(), position, retryTimeout);
+    }
+
+    private CompletionStage<AsyncResultSet> readPage(String cursor) {
+        return session.executeAsync(createStatement(cursor));
     }
 
     private StreamPosition readStartPosition(String cursor) {

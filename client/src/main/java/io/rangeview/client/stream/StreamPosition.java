@@ -1,5 +1,6 @@
 package io.rangeview.client.stream;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -37,6 +38,13 @@ public final class StreamPosition {
 
     public String formatText() {
         return FORMAT_TAG + " " + generation + " " + cursors.size() + "\n" + String.join("\n", cursors) + "\n";
+    }
+
+    /** Returns this position with {@code cursor} for the range at {@code rangeIndex}. No truncation may lie between the two. */
+    public StreamPosition withCursor(int rangeIndex, String cursor) {
+        List<String> newCursors = new ArrayList<>(cursors);
+        newCursors.set(rangeIndex, cursor);
+        return new StreamPosition(generation, newCursors);
     }
 
     long getGeneration() {

@@ -2,12 +2,17 @@ package io.rangeview.client.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import com.datastax.oss.driver.api.core.auth.AuthenticationException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.internal.core.cql.EmptyColumnDefinitions;
+import com.datastax.oss.driver.internal.core.metadata.DefaultEndPoint;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +30,38 @@ final class ChangeConsumerTest {
     @Test
     void positionAfterATruncationHasPassedItsRecords() throws InterruptedException {
         ChangeConsumer consumer =
-                new ChangeConsumer(this::readPage, new StreamPosition(1, List.of("a0", "b0")), Duration.ZERO);
+                new ChangeConsumer(this::readPage, () -> {}, new StreamPosition(1, List.of("a0", "b0")), Duration.ZERO);
 
         assertThat(consumer.pollChanges(Duration.ofMinutes(1))).hasSize(1);
         assertThat(consumer.getPosition().getCursors()).containsExactly("a1", "b0");
         assertThat(consumer.pollChanges(Duration.ofMinutes(1))).hasSize(1);
         assertThat(consumer.getPosition().getCursors()).containsExactly("a2", "b1");
+    }
+
+    @Test
+    void aRefusedLoginEndsTheRetries() {
+        var refusal = new AuthenticationException(
+                new DefaultEndPoint(InetSocketAddress.createUnresolved("node", 9042)), "wrong password");
+        ChangeConsumer consumer = createDisconnectedConsumer(refusal);
+
+        assertThatThrownBy(() -> consumer.pollChanges(Duration.ofMinutes(1))).isSameAs(refusal);
+    }
+
+    @Test
+    void anOutageDoesNotEndTheRetries() throws InterruptedException {
+        ChangeConsumer consumer = createDisconnectedConsumer(new NoNodeAvailableException());
+
+        assertThat(consumer.pollChanges(Duration.ofMillis(100))).isEmpty();
+    }
+
+    private static ChangeConsumer createDisconnectedConsumer(RuntimeException connectionFailure) {
+        return new ChangeConsumer(
+                cursor -> CompletableFuture.failedFuture(new NoNodeAvailableException()),
+                () -> {
+                    throw connectionFailure;
+                },
+                new StreamPosition(1, List.of("a0")),
+                Duration.ofDays(1));
     }
 
     private CompletableFuture<AsyncResultSet> readPage(String cursor) {
