@@ -7,6 +7,7 @@
 **Cause.** The command synced its cursor file, but not its output.
 
 **Fix.** If the output is a regular file, it is synced before each save of the cursor (`ChangeOutput`). A run also ends an incomplete last line of that file, which would otherwise absorb its first change.
+Another tester (clients) showed that after a full disk. The line is not truncated, because a reader that follows the file may already have it.
 
 **Checked elsewhere.** `export` did not sync the directory after it renamed its file, and now does. The client library stores no position itself; its manual now says to store the start position.
 
