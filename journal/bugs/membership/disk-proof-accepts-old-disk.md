@@ -25,3 +25,6 @@ The guarantees list it. This is reasoning; it was not run.
 
 **Cost.** As in 0.3.0, a range of three waits for the dead node or for `confirm-disks` if a replica restarts within about 4 s of another's death, or returns from a stop during which another has died.
 In 0.4.0 both continued, if the machine had not rebooted.
+
+**Follow-up.** An independent model tester (operator) pointed out that an upgraded node left the file of 0.4.0 in place, which a rollback with a snapshot from before the upgrade would trust. Each start now deletes it
+(`OldDataVolumeTest.deletesTheDiskProofThatARollbackWouldTrust`).

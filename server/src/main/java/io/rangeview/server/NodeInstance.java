@@ -50,6 +50,8 @@ import io.rangeview.transport.netty.TransportOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -203,6 +205,7 @@ final class NodeInstance {
         if (!identity.hasStarted()) {
             configuration.checkHasKnownSeed();
         }
+        deleteDiskProof(identity);
         PeerRecord peerRecord = new PeerRecord(configuration.clusterDirectory(), identity.nodeId());
         DirectoryOrigin origin = new DirectoryOrigin(
                 directory.isCopied(identity) || peerRecord.isNewerThan(directory), originalAddresses);
@@ -264,6 +267,16 @@ final class NodeInstance {
         if (awaitUnlessStopped(startedNode)) {
             startRecordingPeers(startedNode.join(), runtime, peerRecord);
             serveUntilStopped(startedNode.join(), storage, identity, origin, runtime, internodeServer, security);
+        }
+    }
+
+    /** After a rollback to a snapshot from before the upgrade, 0.4.0 would take its file as proof that the disk is current. */
+    private static void deleteDiskProof(NodeIdentity identity) {
+        Path file = Path.of("/dev/shm", "rangeview-" + identity.clusterId() + "-" + identity.nodeId());
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException exception) {
+            LOGGER.warn("Delete {} before any rollback to 0.4.0: {}", file, exception.toString());
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.replication.QuorumStatus;
+import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.NodeIdentity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -50,5 +52,23 @@ final class OldDataVolumeTest {
         assertThat(client.getStatus().waits())
                 .extracting(ClusterStatus.Wait::cause)
                 .contains(QuorumStatus.WaitCause.SOLE_VOTER);
+    }
+
+    @Test
+    void deletesTheDiskProofThatARollbackWouldTrust(@TempDir Path root) throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
+            cluster.stopNode(1);
+            NodeIdentity identity;
+            try (DataDirectory directory = DataDirectory.lockDirectory(cluster.getDataDirectory(1))) {
+                identity = directory.readIdentity();
+            }
+            Path proofFile = Files.createFile(
+                    Path.of("/dev/shm", "rangeview-" + identity.clusterId() + "-" + identity.nodeId()));
+
+            cluster.startNode(1);
+            cluster.waitUntilHealthy();
+
+            assertThat(Files.deleteIfExists(proofFile)).as("the proof exists").isFalse();
+        }
     }
 }
