@@ -10,6 +10,7 @@ import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -24,6 +25,12 @@ final class Outbox {
     static final long ATTACHMENT_TAG = 0;
 
     static final long GROUP_TAG_OFFSET = 2;
+
+    /**
+     * The tag of a batch's first message if the sender's {@linkplain RecoveryFence#getEpoch metadata epoch} is not 0. It has the form of a
+     * message of a group that does not exist, which feature version 6 ignores.
+     */
+    static final long RECOVERY_TAG = Integer.MAX_VALUE;
 
     /** A batch is sent early instead of growing beyond this, unless a single message is larger. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -48,11 +55,13 @@ final class Outbox {
     private final Transport transport;
     private final DiskAudit audit;
     private final DiskStallDetector stallDetector;
+    private final IntSupplier metadataEpochSupplier;
     private final CoalescedTask deferredSender;
     private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
     private final List<Batch> pendingBatches = new ArrayList<>();
 
-    Outbox(Transport transport, DiskAudit audit, DiskStallDetector stallDetector) {
+    Outbox(Transport transport, DiskAudit audit, DiskStallDetector stallDetector, IntSupplier metadataEpochSupplier) {
+        this.metadataEpochSupplier = metadataEpochSupplier;
         this.transport = transport;
         this.audit = audit;
         this.stallDetector = stallDetector;
@@ -126,6 +135,11 @@ final class Outbox {
 
     private void writeBatch(Batch batch, ByteWriter out) {
         audit.createHeader(batch.peerId, stallDetector.isStalled()).writeTo(out);
+        int metadataEpoch = metadataEpochSupplier.getAsInt();
+        if (metadataEpoch != 0) {
+            MessageCodec.writeMessage(
+                    new Message.Commit(0, 0), out.writeVarLong(RECOVERY_TAG).writeVarLong(metadataEpoch));
+        }
         for (GroupMessage groupMessage : batch.messages) {
             out.writeVarLong(groupMessage.groupId() + GROUP_TAG_OFFSET).writeVarLong(groupMessage.epoch());
             MessageCodec.writeMessage(groupMessage.message(), out);

@@ -63,6 +63,7 @@ public final class RaftHost {
     };
     private long tickNumber;
     private DiskEvidence diskEvidence = DiskEvidence.NONE;
+    private RecoveryFence recoveryFence = RecoveryFence.NONE;
 
     /**
      * Starts the timer and handles {@link Channel#RAFT}.
@@ -79,7 +80,7 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog);
         stallDetector = new DiskStallDetector(raftLog);
         availability = new NodeAvailability(transport, options.getExclusionTicks());
-        outbox = new Outbox(transport, audit, stallDetector);
+        outbox = new Outbox(transport, audit, stallDetector, () -> recoveryFence.getEpoch());
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         entryBudget = new EntryBudget(runtime, raftLog);
         context = new HostContext(
@@ -145,6 +146,10 @@ public final class RaftHost {
 
     public void setDiskEvidence(DiskEvidence evidence) {
         diskEvidence = evidence;
+    }
+
+    public void setRecoveryFence(RecoveryFence fence) {
+        recoveryFence = fence;
     }
 
     /** Returns whether the peer has sent its record of this node's disk since the start, and the disk contains it. */
@@ -241,21 +246,25 @@ public final class RaftHost {
             outbox.addHeader(senderId);
             scheduler.requestTurn();
         }
+        int senderEpoch = 0;
         while (isAccepted && reader.hasRemaining()) {
             long tag = reader.readVarLong();
             if (tag == Outbox.ATTACHMENT_TAG) {
                 attachmentHandler.handleMessage(senderId, reader);
+            } else if (tag == Outbox.RECOVERY_TAG) {
+                senderEpoch = reader.readVarInt();
+                MessageCodec.readMessage(reader);
             } else {
-                handleGroupMessage(senderId, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
+                handleGroupMessage(senderId, senderEpoch, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
             }
         }
     }
 
-    private void handleGroupMessage(long senderId, int groupId, ByteReader reader) {
+    private void handleGroupMessage(long senderId, int senderEpoch, int groupId, ByteReader reader) {
         HostedGroup group = groups.get(groupId);
         int epoch = reader.readVarInt();
         Message message = MessageCodec.readMessage(reader);
-        if (group != null) {
+        if (group != null && (groupId < 0 || recoveryFence.acceptsRangeMessages(senderEpoch))) {
             group.handleMessage(senderId, epoch, message);
         }
     }

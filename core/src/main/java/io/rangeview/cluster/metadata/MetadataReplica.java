@@ -12,6 +12,7 @@ import io.rangeview.raft.Membership;
 import io.rangeview.replication.NodeAvailability;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.replication.RecoveryFence;
 import io.rangeview.replication.StateMachine;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.DurableFile;
@@ -46,6 +47,7 @@ final class MetadataReplica implements StateMachine {
     private final VersionSupport versionSupport;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final VoterObservations voterObservations = new VoterObservations();
+    private final AdoptedEpoch adoptedEpoch = new AdoptedEpoch();
     private @Nullable RaftGroup group;
     private int groupEpoch;
     private @Nullable MetadataSnapshot applied;
@@ -79,6 +81,7 @@ final class MetadataReplica implements StateMachine {
             durableBytes = content;
             durable = MetadataSnapshot.readFrom(new ByteReader(content));
             applied = durable;
+            adoptedEpoch.recordDurableState(durable);
             versionSupport.markDirectory(durable.getMetadata().features());
         }
     }
@@ -111,6 +114,11 @@ final class MetadataReplica implements StateMachine {
     @Nullable
     RaftGroup getGroup() {
         return group;
+    }
+
+    /** Thread-safe. */
+    RecoveryFence getRecoveryFence() {
+        return adoptedEpoch;
     }
 
     VoterObservations getVoterObservations() {
@@ -174,6 +182,7 @@ final class MetadataReplica implements StateMachine {
                 .anyMatch(range ->
                         local.ranges().get(range).epoch() > ranges.get(range).epoch());
         isCheckingRecovery = true;
+        adoptedEpoch.startAdoption();
         runtime.backgroundWorkers()
                 .submit(() -> MetadataRecovery.findRecoveryPoint(local, rangeSchemas), localPoint -> {
                     if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
@@ -271,6 +280,7 @@ final class MetadataReplica implements StateMachine {
     private void handleWritten(MetadataSnapshot snapshot, byte[] content, boolean isLatest) {
         raftHost.getStallDetector().finishFileWrite();
         durable = snapshot;
+        adoptedEpoch.recordDurableState(snapshot);
         durableBytes = content;
         if (isInstalling && isLatest) {
             finishInstall(snapshot);

@@ -144,11 +144,12 @@ public final class ReplicatedMetadataService implements MetadataService {
         });
     }
 
-    /** Gives one shard's Raft host the cluster's knowledge of disks. Call it on that shard's event loop. */
+    /** Gives one shard's Raft host the cluster's knowledge of disks and recoveries. Call it on that shard's event loop. */
     public void supplyDiskEvidence(ShardRuntime shard, Transport shardTransport, RaftHost raftHost) {
         MemberDiskEvidence evidence = new MemberDiskEvidence(shard, shardTransport, raftHost, this, options);
         evidence.start();
         raftHost.setDiskEvidence(evidence);
+        raftHost.setRecoveryFence(replica.getRecoveryFence());
         confirmationListeners.add(() -> shard.loop().execute(raftHost::confirmDisks));
     }
 

@@ -141,6 +141,46 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    void survivorThatLearnsOfAnOutdatedRecoveryLateKeepsItsRows() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine currentSurvivor = cluster.getMachine(1);
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        Table truncated = Shipments.TABLE.withId(2);
+        changeTable(writer, truncated);
+        writeRows(truncated, Shipments.DRIVER);
+        cluster.waitFor(cluster.call(currentSurvivor, Node::flushStores));
+        int rowCount = cluster.listStoredRows(currentSurvivor, truncated).size();
+        currentSurvivor.getProcess().kill();
+        recoverMetadata(outdatedSurvivor, currentSurvivor);
+        // A leader proposes a schema only while a majority of the members confirms its clock.
+        List.of(cluster.getCluster().addMachine(), cluster.getCluster().addMachine())
+                .forEach(Machine::start);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        long currentId = getNodeId(currentSurvivor);
+        network.setFilter((senderId, receiverId, channel, _) ->
+                channel == Channel.METADATA && senderId == currentId && receiverId != currentId);
+        // The first start would bring the other's logs up to date, and the second would let that one lead.
+        for (int startCount = 0; startCount < 2; startCount++) {
+            currentSurvivor.getProcess().kill();
+            currentSurvivor.start();
+            cluster.runFor(Duration.ofSeconds(5));
+            confirmDisks(outdatedSurvivor);
+            cluster.runFor(Duration.ofSeconds(30));
+        }
+
+        assertThat(cluster.listStoredRows(currentSurvivor, truncated).size())
+                .as("rows written after the truncation")
+                .isPositive()
+                .isEqualTo(rowCount);
+        network.setFilter((_, _, _, _) -> false);
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
     void survivorWithoutFurtherChangesAdoptsTwoMissedRecoveries() {
         Machine survivor = cluster.getMachine(2);
         Machine absentSurvivor = cluster.getMachine(1);
