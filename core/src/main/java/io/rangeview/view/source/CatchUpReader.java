@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class CatchUpReader {
     static final int MAX_CHUNK_ROWS = 1024;
     private static final long MAX_CHUNK_BYTES = 4 << 20;
-    private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
+    
+/** One row can have thousands of short index entries. */
+private static final int MUTATION_OVERHEAD_BYTES = 100;
+
+private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
 
     /** Enough for 64 pending rows with short keys. */
     private static final long PENDING_BYTES_PER_CHUNK_ROW = 16 << 10;
@@ -109,8 +113,7 @@ final class CatchUpReader {
             return NoChunk.CHANGE_LOG_TRIMMED;
         }
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
-        boolean isReachable =
-                cache.visitEntries(changeLog, pendingRows.getScannedIndex(), logEnd.cursor(), (index, changes) -> {
+        boolean isReachable = pendingRows.hasTooManyRemovedKeys() || cache.visitEntries(changeLog, pendingRows.getScannedIndex(), logEnd.cursor(), (index, changes) -> {
                     pendingRows.addEntry(index, changes, view);
                     return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
                 });
@@ -120,7 +123,7 @@ final class CatchUpReader {
         List<Integer> largeColumnIds =
                 baseLargeColumnIds.stream().filter(view::copiesLargeCell).toList();
         if (pendingRows.getScannedIndex() < logEnd.cursor()) {
-            return pendingRows.hasTooManyRemovedKeys() ? deleteRemovedKeys(largeColumnIds) : NoChunk.SCANNING;
+            return pendingRows.hasTooManyRemovedKeys() ? deleteRemovedKeys(view, largeColumnIds) : NoChunk.SCANNING;
         }
         List<RowMutation> mutations = readRows(snapshot, view, largeColumnIds, loadListener);
         position =
@@ -142,7 +145,7 @@ final class CatchUpReader {
     }
 
     /** Returns a chunk that keeps the cursor. Its rows stay pending, so one that has returned to a deleted key follows whole. */
-    private Chunk deleteRemovedKeys(List<Integer> largeColumnIds) {
+    private Chunk deleteRemovedKeys(ViewFunction view, List<Integer> largeColumnIds) {
         if (pendingRows.getScannedIndex() > position.highWaterMark()) {
             position = new FeedPosition(
                     SegmentState.COMPLETE,
@@ -153,7 +156,7 @@ final class CatchUpReader {
         }
         return new Chunk(
                 position,
-                pendingRows.takeRemovedKeys().stream()
+                pendingRows.takeRemovedKeys(view, MAX_CHUNK_BYTES).stream()
                         .map(key -> RowMutation.createDelete(key, largeColumnIds))
                         .toList());
     }
@@ -171,7 +174,7 @@ final class CatchUpReader {
             PendingRows.Row row = pendingRows.removeFirstRow();
             for (RowMutation mutation : readRow(snapshot, view, row, largeColumnIds, loadListener)) {
                 mutations.add(mutation);
-                byteCount += mutation.getByteCount();
+                byteCount += MUTATION_OVERHEAD_BYTES + mutation.getByteCount();
             }
             boolean isEntryComplete = pendingRows.getCursor() >= row.firstIndex;
             if (byteCount >= MAX_CHUNK_BYTES || (++rowCount >= maxChunkRows && isEntryComplete)) {
@@ -210,8 +213,7 @@ final class CatchUpReader {
                 : List.of();
         Set<byte[]> currentKeys = new TreeSet<>(Arrays::compareUnsigned);
         viewRows.forEach(viewRow -> currentKeys.add(viewRow.key()));
-        List<RowMutation> mutations = new ArrayList<>(row.removedKeys.size() + 1);
-        for (byte[] removedKey : row.removedKeys) {
+        List<RowMutation> mutations = new ArrayList<>(2); for (byte[] removedKey : row.listRemovedKeys(view)) {
             if (!currentKeys.contains(removedKey)) {
                 mutations.add(RowMutation.createDelete(removedKey, largeColumnIds));
             }

@@ -1,5 +1,9 @@
 package io.rangeview.view.source;
 
+import io.rangeview.table.row.IndexFunction;
+import org.agrona.collections.LongHashSet;
+import java.util.Iterator;
+import static java.util.Objects.requireNonNull;
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.EntryChanges;
@@ -28,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once the rows take three quarters of {@code maxBytes}, no further entry adds one, but the scan goes on for those that
  * are pending. The cursor then stops before the first omitted change, and a new instance continues from there. The last
- * quarter is for removed keys, which the caller sends early if they fill it. One entry can exceed either limit.
+ * quarter is for removed keys, which the caller sends early if they fill it. One entry can exceed either limit. It can remove 750,000
+ * index entries, so those are kept as term hashes, and become keys only in the chunk that sends them.
  */
 final class PendingRows {
     private static final long NO_INDEX = Long.MAX_VALUE;
@@ -45,7 +50,7 @@ final class PendingRows {
     private final long maxRemovedKeyBytes;
     private final SequencedMap<ByteBuffer, Row> rowsByKey = new LinkedHashMap<>();
 
-    /** The removed keys of all rows. Two base rows never share a view key. */
+    /** The removed keys of all rows, except in an index. Two base rows never share a view key. */
     private final Set<ByteBuffer> allRemovedKeys = new HashSet<>();
 
     private long rowBytes;
@@ -60,9 +65,15 @@ final class PendingRows {
         final long firstIndex;
 
         /** The distinct view keys that the row has left, and under which the subscriber may hold it. */
-        List<byte[]> removedKeys = new ArrayList<>(0);
+        private List<byte[]> removedKeys = List.of();
 
-        /** The large cells that the subscriber may lack under the row's current view key. */
+/** Replaces {@link #removedKeys} in an index. */
+private @Nullable LongHashSet removedTermHashes;
+
+/** The heap that the removed keys take once they are derived. */
+private long removedKeyBytes;
+
+/** The large cells that the subscriber may lack under the row's current view key. */
         ColumnMask largeColumns = ColumnMask.NONE;
 
         /** Whether the row is in the subscribed view ranges at the scanned index. */
@@ -76,8 +87,13 @@ final class PendingRows {
 
         private Row(byte[] baseKey, long firstIndex) {
             this.baseKey = baseKey;
-            this.firstIndex = firstIndex;
-        }
+            this.firstIndex = firstIndex; }
+
+List<byte[]> listRemovedKeys(ViewFunction view) {
+if (removedTermHashes == null) { return removedKeys; }
+IndexFunction index = requireNonNull(view.getIndex());
+return removedTermHashes.stream().map(termHash -> index.deriveKey(termHash, baseKey)).toList();
+}
     }
 
     PendingRows(int viewId, BitSet viewRanges, FeedPosition position, long maxBytes) {
@@ -102,18 +118,18 @@ final class PendingRows {
         return removedKeyBytes >= maxRemovedKeyBytes;
     }
 
-    /** Takes the removed keys from all rows. The caller must send their deletion before any further row. */
-    List<byte[]> takeRemovedKeys() {
-        List<byte[]> keys = new ArrayList<>(allRemovedKeys.size());
-        for (Row row : rowsByKey.values()) {
-            if (!row.removedKeys.isEmpty()) {
-                keys.addAll(row.removedKeys);
-                row.removedKeys = new ArrayList<>(0);
-            }
-        }
-        releaseRemovedKeys(keys);
-        return keys;
-    }
+    /** Takes the removed keys from the first rows, until they have {@code maxBytes}. The caller must send their deletion before any further row. */
+List<byte[]> takeRemovedKeys(ViewFunction view, long maxBytes) {
+List<byte[]> keys = new ArrayList<>();
+long endBytes = Math.max(0, removedKeyBytes - maxBytes);
+for (Iterator<Row> rows = rowsByKey.values().iterator(); removedKeyBytes > endBytes; ) {
+Row row = rows.next();
+keys.addAll(row.listRemovedKeys(view));
+releaseRemovedKeys(row);
+row.removedKeys = List.of();
+row.removedTermHashes = null;
+}
+return keys; }
 
     /** Returns the feed's cursor once all removed rows are sent. */
     long getCursor() {
@@ -130,7 +146,7 @@ final class PendingRows {
     Row removeFirstRow() {
         Row row = rowsByKey.pollFirstEntry().getValue();
         rowBytes -= ROW_OVERHEAD_BYTES + row.baseKey.length;
-        releaseRemovedKeys(row.removedKeys);
+        releaseRemovedKeys(row);
         return row;
     }
 
@@ -154,12 +170,21 @@ final class PendingRows {
         }
     }
 
-    private void releaseRemovedKeys(List<byte[]> keys) {
-        for (byte[] key : keys) {
-            allRemovedKeys.remove(ByteBuffer.wrap(key));
-            removedKeyBytes -= REMOVED_KEY_OVERHEAD_BYTES + key.length;
-        }
-    }
+    private void releaseRemovedKeys(Row row) {
+row.removedKeys.forEach(key -> allRemovedKeys.remove(ByteBuffer.wrap(key)));
+removedKeyBytes -= row.removedKeyBytes;
+row.removedKeyBytes = 0;
+}
+
+/** Returns false if {@code row} already has {@code key}. */
+private boolean addRemovedKey(Row row, byte[] key, SegmentChange change, ViewFunction view) {
+if (view.getIndex() != null) {
+if (row.removedTermHashes == null) { row.removedTermHashes = new LongHashSet(); }
+return row.removedTermHashes.add(Values.decodeInteger(requireNonNull(change.removedKey())));
+}
+if (row.removedKeys.isEmpty()) { row.removedKeys = new ArrayList<>(1); }
+return allRemovedKeys.add(ByteBuffer.wrap(key)) && row.removedKeys.add(key);
+}
 
     private void addChange(long index, RowChange rowChange, SegmentChange change, ViewFunction view) {
         ByteBuffer key = ByteBuffer.wrap(rowChange.rowKey());
@@ -173,8 +198,7 @@ final class PendingRows {
             rowBytes += ROW_OVERHEAD_BYTES + row.baseKey.length;
         }
         byte[] removedKey = findRemovedKey(rowChange, change, view);
-        if (removedKey != null && !row.hasChangedKey && allRemovedKeys.add(ByteBuffer.wrap(removedKey))) {
-            row.removedKeys.add(removedKey);
+        if (removedKey != null && !row.hasChangedKey && addRemovedKey(row, removedKey, change, view)) { row.removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
             removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
         }
         if (view.getIndex() != null && view.getIndex().isMultiValued()) {
