@@ -10,18 +10,23 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.cli.local.Directories;
+import io.rangeview.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +40,12 @@ class MaximaIT {
     private static final long MAX_TOTAL_BYTES = 128 << 20;
     /** With the longest key, this stays below the request size of a 512m node. */
     private static final int MAX_ASSIGNED_BYTES = 800_000;
+
+    private static final int DOCUMENT_COUNT = 4;
+    private static final int PAGE_COUNT = 7;
+    private static final int PAGE_BYTES = 2_000_000;
+    private static final int LABELED_ROW_COUNT = 60;
+    private static final String LONG_ROUTE = "r".repeat(450);
 
     private ProcessCluster cluster;
     private CqlSession session;
@@ -100,10 +111,87 @@ class MaximaIT {
         }
     }
 
-    private void createTable() throws InterruptedException {
+    @Test
+    void servesBatchesIndexesStreamsAndAnArchiveOfLargeRowsAcrossRestarts(@TempDir Path backupDirectory)
+            throws Exception {
+        try (ProcessCluster startedCluster = ProcessCluster.startCluster("maxima-features", 3, 4);
+                CqlSession openedSession = startedCluster.openSession()) {
+            cluster = startedCluster;
+            session = openedSession;
+            loadDocuments();
+            cluster.runCommand("backup", "--to", backupDirectory, "--continuous")
+                    .assertSuccess();
+
+            for (int route = 0; route < DOCUMENT_COUNT; route++) {
+                executeWithRetries(
+                        "UPDATE freight.documents SET pages[-1] = 0x00 WHERE route = ? AND stop = 0", List.of(route));
+            }
+            executeWithRetries(
+                    "BEGIN BATCH DELETE FROM freight.labels WHERE route = ? AND stop IN ?; DELETE FROM freight.documents WHERE route = 0 AND stop = 0; APPLY BATCH",
+                    List.of(
+                            LONG_ROUTE,
+                            IntStream.range(0, LABELED_ROW_COUNT).boxed().toList()));
+            assertThat(cluster.listRunningNodes()).hasSize(3);
+            cluster.killNodes(cluster.listNodes().toArray(LocalNode[]::new));
+            cluster.runClusterCommand("start").assertSuccess();
+            cluster.waitUntilHealthy();
+            long oldNodeId = cluster.getMember(cluster.getNode(3)).id();
+            cluster.stopNode(cluster.getNode(3));
+            Directories.deleteRecursively(cluster.getNode(3).getDataDirectory());
+            cluster.startNode(cluster.getNode(3));
+            cluster.createClient().waitUntilRemoved(oldNodeId, ProcessCluster.TIMEOUT);
+            cluster.waitUntilHealthy();
+
+            assertThat(executeWithRetries("SELECT stop FROM freight.labels WHERE labels CONTAINS 7", List.of())
+                            .all())
+                    .isEmpty();
+            String changes = cluster.runCommand(
+                            "changes", "--table=freight.documents", "--from-start", "--columns=status")
+                    .assertSuccess()
+                    .output();
+            assertThat(changes.lines().filter(line -> line.contains("\"delete\"")))
+                    .hasSize(1);
+            assertThat(changes.lines().filter(line -> line.contains("\"update\"")))
+                    .hasSizeGreaterThanOrEqualTo(DOCUMENT_COUNT);
+            cluster.runCommand("restore", "--from", backupDirectory, "--at", Instant.now(), "--verify-only")
+                    .assertSuccess();
+            cluster.assertNoDrift();
+            assertThat(cluster.listRunningNodes()).hasSize(3);
+        }
+    }
+
+    /** Stores maps of 14 MB in a table with a stream, and indexed sets under long keys. */
+    private void loadDocuments() throws InterruptedException {
+        createKeyspace();
+        executeWithRetries(
+                "CREATE TABLE IF NOT EXISTS freight.documents (route int, stop int, status int, pages map<int, blob>, PRIMARY KEY (route, stop))",
+                List.of());
+        executeWithRetries(
+                "CREATE TABLE IF NOT EXISTS freight.labels (route text, stop int, labels set<int>, PRIMARY KEY (route, stop))",
+                List.of());
+        executeWithRetries("CREATE INDEX IF NOT EXISTS ON freight.labels (labels)", List.of());
+        for (int index = 0; index < DOCUMENT_COUNT * PAGE_COUNT; index++) {
+            executeWithRetries(
+                    "UPDATE freight.documents SET pages[?] = ? WHERE route = ? AND stop = 0",
+                    List.of(index % PAGE_COUNT, ByteBuffer.allocate(PAGE_BYTES), index / PAGE_COUNT));
+        }
+        Set<Integer> labels = IntStream.range(0, 4000).boxed().collect(Collectors.toSet());
+        for (int stop = 0; stop < LABELED_ROW_COUNT; stop++) {
+            executeWithRetries(
+                    "UPDATE freight.labels SET labels = ? WHERE route = ? AND stop = ?",
+                    List.of(labels, LONG_ROUTE, stop));
+        }
+        executeWithRetries("ALTER TABLE freight.documents WITH cdc = true", List.of());
+    }
+
+    private void createKeyspace() throws InterruptedException {
         executeWithRetries(
                 "CREATE KEYSPACE IF NOT EXISTS freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
                 List.of());
+    }
+
+    private void createTable() throws InterruptedException {
+        createKeyspace();
         executeWithRetries(
                 "CREATE TABLE IF NOT EXISTS freight.parcels (id int, depot int, %s, %s, PRIMARY KEY (%s, id))"
                         .formatted(

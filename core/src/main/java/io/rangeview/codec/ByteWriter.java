@@ -69,6 +69,11 @@ public final class ByteWriter {
         return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
     }
 
+    /** Returns the length of {@link #writeBytes}'s encoding of {@code byteCount} bytes. */
+    public static int getBytesSize(int byteCount) {
+        return getVarLongSize(byteCount) + byteCount;
+    }
+
     /** Writes 1 to 10 bytes; a negative {@code value} takes 10. */
     public ByteWriter writeVarLong(long value) {
         return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeMultiByteVarLong(value);

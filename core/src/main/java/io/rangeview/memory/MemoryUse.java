@@ -18,6 +18,8 @@ public enum MemoryUse {
 
     CATCH_UP_READERS(Group.MAINTENANCE, Scope.SHARD_QUEUE, Reaction.WAIT, 4, 30),
     OVERSIZED_CHUNKS(Group.MAINTENANCE, Scope.NODE, Reaction.WAIT, 0, 15),
+    /** The large records of image logs, from their read by a snapshot until its receiver has stored them. */
+    TRANSFERRED_IMAGES(Group.MAINTENANCE, Scope.NODE, Reaction.WAIT, 0, 15),
     STAGED_ROWS(Group.MAINTENANCE, Scope.SHARD, Reaction.WAIT, 1, 30),
     TRANSFER_CHUNKS(Group.MAINTENANCE, Scope.SHARD, Reaction.WAIT, 0.5, 30),
     SNAPSHOT_CHANGES(Group.MAINTENANCE, Scope.SHARD_QUEUE, Reaction.WAIT, 0.5, 15),

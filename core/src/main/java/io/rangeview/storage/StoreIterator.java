@@ -25,6 +25,16 @@ public interface StoreIterator extends AutoCloseable {
         return new ByteReader(getValue());
     }
 
+    /** Returns the length of the current value. In {@link Family#CHANGE_LOG} it copies no large value to the heap. */
+    default int getValueLength() {
+        return borrowValue().getRemaining();
+    }
+
+    /** As {@link #borrowValue}, but the reader may end after {@code minBytes}, so that a large value need not be copied. */
+    default ByteReader borrowValuePrefix(int minBytes) {
+        return borrowValue();
+    }
+
     @Override
     void close();
 }

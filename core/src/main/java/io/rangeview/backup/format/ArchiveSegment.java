@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.image.Image;
+import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,7 +39,17 @@ public record ArchiveSegment(
     static final ArchiveSegment START = new ArchiveSegment(START_ID, START_ID, 0, 0, 0);
 
     /** One image of a segment. */
-    public record Element(long index, long timeMicros, ArchivedChange change) {}
+    public record Element(long index, long timeMicros, ArchivedChange change) {
+        /** Returns the element with only the key and the digest delta of a row. */
+        public Element withoutValues() {
+            return change instanceof ArchivedChange.RowVersion(long digestDelta, RowMutation row)
+                    ? new Element(
+                            index,
+                            timeMicros,
+                            new ArchivedChange.RowVersion(digestDelta, RowMutation.createDelete(row.key(), List.of())))
+                    : this;
+        }
+    }
 
     public String getFileName(String directory) {
         return "%s/%x-%x-%x-%x-%x.changes"
@@ -103,8 +114,10 @@ public record ArchiveSegment(
         public void addImage(Image image) {
             ByteReader payload = image.payload();
             writer.writeVarLong(image.position().index()).writeLong(image.timeMicros());
+            // A large image ends the file, which then needs no further copy.
+            writer.ensureCapacity(payload.getRemaining() + BackupFile.CHECKSUM_BYTES);
             writer.writeRaw(payload.getArray(), payload.getPosition(), payload.getRemaining());
-            ArchivedChange change = ArchivedChange.readFrom(payload);
+            ArchivedChange change = ArchivedChange.readWithoutRow(payload);
             imageCount++;
             digestDelta += change.digestDelta();
             minTimeMicros = Math.min(minTimeMicros, image.timeMicros());

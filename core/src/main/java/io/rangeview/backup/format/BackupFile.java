@@ -15,6 +15,8 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class BackupFile {
+    static final int CHECKSUM_BYTES = Integer.BYTES;
+
     private static final int MAGIC_NUMBER = 0x5256_424B;
     private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -28,7 +30,7 @@ public final class BackupFile {
 
     static byte[] finishFile(String name, ByteWriter writer) {
         return writer.writeInt(computeChecksum(name, writer.getArray(), writer.getLength()))
-                .toByteArray();
+                .finishArray();
     }
 
     /**
@@ -37,7 +39,7 @@ public final class BackupFile {
      * @throws BackupException if the file is damaged or has another version
      */
     static ByteReader openFile(String name, byte[] file) {
-        int checkedBytes = file.length - Integer.BYTES;
+        int checkedBytes = file.length - CHECKSUM_BYTES;
         ByteReader header = new ByteReader(file);
         if (checkedBytes < HEADER_BYTES || header.readInt() != MAGIC_NUMBER) {
             throw createDamageFailure(name);

@@ -6,18 +6,25 @@ import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the last segments of a range backwards, as far as its {@link CutSelector} needs them. */
 record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, CutSelector selector) {
+    /** A segment is in memory as it is downloaded, as a file, and decoded. */
+    private static final int SEGMENT_COPY_COUNT = 3;
+
     CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task) {
         this(environment, steps, task, new CutSelector(task));
     }
 
     CompletableFuture<RangeCut> findCut() {
         return steps.awaitResult(environment.storage().listFiles(task.location(), task.directory()))
-                .thenCompose(sizesByName ->
-                        steps.runOnWorker(() -> task.lastSegment().listChain(task.directory(), sizesByName.keySet())))
+                .thenCompose(this::findCut);
+    }
+
+    private CompletableFuture<RangeCut> findCut(Map<String, Long> sizesByName) {
+        return steps.runOnWorker(() -> task.lastSegment().listChain(task.directory(), sizesByName.keySet()))
                 .thenCompose(chain -> {
                     List<ArchiveSegment> unreadSegments = new ArrayList<>(chain);
                     while (task.transactionMicros() == 0
@@ -26,12 +33,13 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
                         unreadSegments.removeLast();
                     }
                     ArchiveSegment lastSegment = chain.isEmpty() ? task.lastSegment() : unreadSegments.getLast();
-                    return steps.repeatStep(() -> readLastSegment(unreadSegments))
+                    return steps.repeatStep(() -> readLastSegment(unreadSegments, sizesByName))
                             .thenApply(_ -> selector.createCut(chain, lastSegment));
                 });
     }
 
-    private CompletableFuture<Boolean> readLastSegment(List<ArchiveSegment> unreadSegments) {
+    private CompletableFuture<Boolean> readLastSegment(
+            List<ArchiveSegment> unreadSegments, Map<String, Long> sizesByName) {
         if (unreadSegments.isEmpty()) {
             return steps.runOnWorker(() -> {
                 selector.finishEntry();
@@ -44,6 +52,12 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
             return completedFuture(false);
         }
         String name = segment.getFileName(task.directory());
+        return environment
+                .memory()
+                .runTask(SEGMENT_COPY_COUNT * sizesByName.getOrDefault(name, 0L), () -> readSegment(name));
+    }
+
+    private CompletableFuture<Boolean> readSegment(String name) {
         return steps.awaitResult(environment.storage().readFile(task.location(), name))
                 .thenCompose(file -> steps.runOnWorker(() -> {
                     ArchiveSegment.decodeFile(name, file).reversed().forEach(selector::addElement);

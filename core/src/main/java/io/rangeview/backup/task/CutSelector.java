@@ -38,7 +38,7 @@ final class CutSelector {
     private final Set<WriteId> selectedDeleteIds = new HashSet<>();
     private final Map<Integer, Long> cleanupDigestDeltas = new TreeMap<>();
 
-    /** The images of the entry that is being read, last first. */
+    /** The images of the entry that is being read, last first, with only the keys of its rows. */
     private final List<ArchiveSegment.Element> entryElements = new ArrayList<>();
 
     private long prefixIndex;
@@ -65,7 +65,7 @@ final class CutSelector {
             finishEntry();
         }
         if (prefixIndex == 0 && element.timeMicros() > task.timeMicros()) {
-            entryElements.add(element);
+            entryElements.add(element.withoutValues());
             return;
         }
         prefixIndex = Math.max(prefixIndex, element.index());

@@ -8,7 +8,6 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.entry.SchemaCache;
-import io.rangeview.table.image.Image;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.snapshot.RangeScan;
@@ -16,7 +15,7 @@ import io.rangeview.table.state.RangeState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 
 /**
  * Copies the new images of one range to segments. They must lead from the digests of the cursor to those of the range, so a lost image
@@ -24,6 +23,9 @@ import java.util.function.Predicate;
  */
 final class RangeArchiver {
     private static final int SEGMENT_BYTES = 1900 << 10;
+
+    /** The stored record, the file, and a copy while the file grows or is uploaded. */
+    private static final int SEGMENT_COPY_COUNT = 3;
 
     private final TaskEnvironment environment;
     private final LocalReplicas replicas;
@@ -35,6 +37,9 @@ final class RangeArchiver {
     private long digestSum;
     private long byteCount;
     private long imageCount;
+
+    /** The size of the next record if the last segment had no memory for it, and otherwise 0. */
+    private int nextRecordBytes;
 
     RangeArchiver(TaskEnvironment environment, LocalReplicas replicas, Steps steps, Task.ArchiveRange task) {
         this.environment = environment;
@@ -53,12 +58,15 @@ final class RangeArchiver {
                     checkHistory(range, cursor, current);
                     long[] minMicros = {current.minPartMicros()};
                     var log = new ImageLog(snapshot, current.replica().getKeyspace(), ImageLog.ARCHIVE_LOG_ID);
-                    visitImages(log, ImagePosition.afterEntry(cursor.index()), Long.MAX_VALUE, image -> {
-                        if (ArchivedChange.readFrom(image.payload()) instanceof ArchivedChange.TransactionPart part) {
+                    ImagePosition start = ImagePosition.afterEntry(cursor.index());
+                    boolean isComplete = log.visitImageHeads(start, Long.MAX_VALUE, image -> {
+                        ArchivedChange.TransactionPart part = ArchivedChange.readPart(image.payload());
+                        if (part != null) {
                             minMicros[0] = Math.min(minMicros[0], part.transactionMicros());
                         }
                         return true;
                     });
+                    checkNoGap(isComplete, range, start);
                     return new TaskResult(null, List.of(), 0, 0, Map.of(range, minMicros[0]));
                 }));
     }
@@ -79,31 +87,57 @@ final class RangeArchiver {
 
     /** Yields whether more images may follow. */
     private CompletableFuture<Boolean> copySegment(RangeScan scan) {
-        var builder =
-                new ArchiveSegment.Builder(lastSegment, environment.runtime().random());
-        return steps.runOnWorker(() -> encodeSegment(scan, builder)).thenCompose(file -> {
-            if (builder.getImageCount() == 0) {
-                return completedFuture(false);
-            }
-            lastSegment = builder.getSegment();
-            digestSum += builder.getDigestDelta();
-            byteCount += file.length;
-            imageCount += builder.getImageCount();
-            var ownerFile = new OwnerFile(
-                    environment.database().getMetadata().identity().clusterId());
-            return ownerFile
-                    .writeFile(environment.storage(), task.location(), lastSegment.getFileName(task.directory()), file)
-                    .thenApply(_ -> file.length >= getSegmentBytes());
-        });
+        int recordBytes = nextRecordBytes;
+        nextRecordBytes = 0;
+        return recordBytes == 0
+                ? copySegment(scan, ImageLog.LARGE_RECORD_BYTES)
+                : environment
+                        .memory()
+                        .runTask(
+                                SEGMENT_COPY_COUNT * ((long) recordBytes + SEGMENT_BYTES),
+                                () -> steps.awaitResult(completedFuture(true))
+                                        .thenCompose(_ -> copySegment(scan, recordBytes)));
     }
 
-    private byte[] encodeSegment(RangeScan scan, ArchiveSegment.Builder builder) {
+    /** The segment ends before a record of more than {@code maxRecordBytes}. */
+    private CompletableFuture<Boolean> copySegment(RangeScan scan, int maxRecordBytes) {
+        var builder =
+                new ArchiveSegment.Builder(lastSegment, environment.runtime().random());
+        return steps.runOnWorker(() -> encodeSegment(scan, builder, maxRecordBytes))
+                .thenCompose(file -> {
+                    if (builder.getImageCount() == 0) {
+                        return completedFuture(nextRecordBytes > 0);
+                    }
+                    lastSegment = builder.getSegment();
+                    digestSum += builder.getDigestDelta();
+                    byteCount += file.length;
+                    imageCount += builder.getImageCount();
+                    var ownerFile = new OwnerFile(
+                            environment.database().getMetadata().identity().clusterId());
+                    return ownerFile
+                            .writeFile(
+                                    environment.storage(),
+                                    task.location(),
+                                    lastSegment.getFileName(task.directory()),
+                                    file)
+                            .thenApply(_ -> nextRecordBytes > 0 || file.length >= getSegmentBytes());
+                });
+    }
+
+    private byte[] encodeSegment(RangeScan scan, ArchiveSegment.Builder builder, int maxRecordBytes) {
         var log = new ImageLog(scan.getSnapshot(), scan.getState().getKeyspace(), ImageLog.ARCHIVE_LOG_ID);
-        visitImages(log, position, scan.getState().getPosition().index(), image -> {
-            builder.addImage(image);
-            position = image.position();
-            return builder.getByteCount() < getSegmentBytes();
-        });
+        ImagePosition start = position;
+        IntPredicate recordFilter = recordBytes -> {
+            nextRecordBytes = recordBytes > maxRecordBytes ? recordBytes : 0;
+            return nextRecordBytes == 0;
+        };
+        boolean isComplete =
+                log.visitImages(start, scan.getState().getPosition().index(), recordFilter, image -> {
+                    builder.addImage(image);
+                    position = image.position();
+                    return builder.getByteCount() < getSegmentBytes();
+                });
+        checkNoGap(isComplete, task.range(), start);
         return builder.finishFile(task.directory());
     }
 
@@ -127,11 +161,9 @@ final class RangeArchiver {
         }
     }
 
-    private static void visitImages(
-            ImageLog log, ImagePosition afterPosition, long lastIndex, Predicate<Image> visitor) {
-        if (!log.visitImages(afterPosition, lastIndex, visitor)) {
-            throw createGapFailure(
-                    log.keyspace().range(), "no longer has its changes after index " + afterPosition.index());
+    private static void checkNoGap(boolean isComplete, int range, ImagePosition afterPosition) {
+        if (!isComplete) {
+            throw createGapFailure(range, "no longer has its changes after index " + afterPosition.index());
         }
     }
 

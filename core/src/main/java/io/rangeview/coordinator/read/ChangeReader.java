@@ -87,7 +87,12 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
         Supplier<Optional<ReadResult>> task = () -> {
             try (StoreSnapshot snapshot = replica.getStore().openSnapshot()) {
                 var reader = new ChangePageReader(snapshot, replica.getKeyspace(), replica.getEpoch(), table, request);
-                Optional<ReadResult> page = reader.readPage(lastIndex, read::reserveResultBytes);
+                Optional<ReadResult> page = replica.getLargeEntryPermits()
+                        .runTask(permitAcquirer -> reader.readPage(lastIndex, byteCount -> {
+                            read.reserveResultBytes(byteCount);
+                            // Each shard admits one read beyond its account.
+                            permitAcquirer.accept(byteCount);
+                        }));
                 counters.add(
                         Counters.Counter.CHANGE_STREAM_SERVED_CHANGES, page.isPresent() ? reader.getChangeCount() : 0);
                 return page.map(read::countResult);

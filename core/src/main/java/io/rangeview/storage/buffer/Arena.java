@@ -20,6 +20,8 @@ final class Arena {
 
     private final ChunkPool pool;
     private volatile byte[][] chunks = NO_CHUNKS;
+    private volatile byte[][] adoptedArrays = {};
+    private long adoptedBytes;
     private int freeOffset;
     private long fullChunkBytes;
     private long paddingBytes;
@@ -42,6 +44,24 @@ final class Arena {
         long address = (long) (chunks.length - 1) << Integer.SIZE | freeOffset;
         freeOffset += length;
         return address;
+    }
+
+    /** Returns whether {@code length} bytes need an array of their own. */
+    boolean exceedsChunk(int length) {
+        return pool.estimatePaddingBytes(length) > 0;
+    }
+
+    /** Keeps and counts {@code array}, which nobody may change, and returns its index for {@link #getAdoptedArray}. */
+    int adoptArray(byte[] array) {
+        byte[][] newArrays = Arrays.copyOf(adoptedArrays, adoptedArrays.length + 1);
+        newArrays[newArrays.length - 1] = array;
+        adoptedBytes += array.length + (long) pool.estimatePaddingBytes(array.length);
+        adoptedArrays = newArrays;
+        return newArrays.length - 1;
+    }
+
+    byte[] getAdoptedArray(int index) {
+        return adoptedArrays[index];
     }
 
     /** Returns the array in which {@code address} is the offset {@code (int) address}. */
@@ -80,13 +100,14 @@ final class Arena {
 
     /** Returns the heap size of the chunks, without the free end of the last one. */
     long getByteCount() {
-        return fullChunkBytes + paddingBytes + freeOffset;
+        return fullChunkBytes + paddingBytes + adoptedBytes + freeOffset;
     }
 
     /** Returns the chunks to the pool. Nobody may use an address afterwards. */
     void recycle() {
         byte[][] oldChunks = chunks;
         chunks = NO_CHUNKS;
+        adoptedArrays = NO_CHUNKS;
         Arrays.stream(oldChunks).forEach(pool::returnChunk);
     }
 }

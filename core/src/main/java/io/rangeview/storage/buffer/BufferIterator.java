@@ -116,6 +116,22 @@ final class BufferIterator implements StoreIterator {
     }
 
     @Override
+    public int getValueLength() {
+        checkAtRecord();
+        return currentVersion == Arena.NULL_ADDRESS
+                ? olderIterators.getFirst().getValueLength()
+                : borrowValue().getRemaining();
+    }
+
+    @Override
+    public ByteReader borrowValuePrefix(int minBytes) {
+        checkAtRecord();
+        return currentVersion == Arena.NULL_ADDRESS
+                ? olderIterators.getFirst().borrowValuePrefix(minBytes)
+                : borrowValue();
+    }
+
+    @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;

@@ -67,6 +67,9 @@ final class BufferedStore implements Stores, AutoCloseable {
     private final long flushAgeNanos =
             ThreadLocalRandom.current().nextLong(MAX_BUFFER_AGE_NANOS / 2, MAX_BUFFER_AGE_NANOS);
 
+    /** Above the largest row, which a buffer may take beyond its size. */
+    private static final long MAX_UNAWAITED_WRITE_BYTES = 20 << 20;
+
     /** A row of 500 bytes gets 16 bits of its buffer's {@link KeyFilter}. */
     private static final int BUFFER_BYTES_PER_FILTER_BYTE = 256;
 
@@ -204,8 +207,22 @@ final class BufferedStore implements Stores, AutoCloseable {
             if (layers.active().isEmpty()) {
                 firstWriteNanos = System.nanoTime();
             }
-            layers.active().write(planner.apply(activeBufferNumber));
+            WriteSet writes = planner.apply(activeBufferNumber);
+            layers.active().write(writes);
             writeCount++;
+            if (writes.getByteCount() > Math.max(bufferBytes, MAX_UNAWAITED_WRITE_BYTES)) {
+                waitUntilCopied(activeBufferNumber);
+            }
+        }
+    }
+
+    /** The budget of the buffers does not cover an oversized write, so its writer's own account must until RocksDB has it. */
+    private void waitUntilCopied(long bufferNumber) {
+        while (activeBufferNumber == bufferNumber) {
+            rotateBuffersOrWait();
+        }
+        while (activeBufferNumber == bufferNumber + 1 && layers.stage() == FlushStage.COPYING) {
+            waitForFlush();
         }
     }
 
@@ -635,6 +652,7 @@ final class BufferedStore implements Stores, AutoCloseable {
         intervalCache.applyBuffer(layers.previous());
         synchronized (monitor) {
             layers = new Layers(layers.active(), layers.previous(), FlushStage.IN_MEMTABLE);
+            monitor.notifyAll();
         }
         layers.previous().release();
     }

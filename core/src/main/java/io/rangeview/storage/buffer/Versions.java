@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * sequence (8 bytes), address of the key's previous version (8), key length (4), value length or -1 for a deletion (4),
  * value capacity (4), key, value
  * </pre>
+ *
+ * A large value is not copied, so a write of many needs their memory only once. Its capacity is the complement of its index among the adopted arrays.
  */
 final class Versions {
     private static final int PREVIOUS_OFFSET = 8;
@@ -40,6 +42,14 @@ final class Versions {
         arena.writeInt(version + CAPACITY_OFFSET, capacity);
         arena.writeBytes(version + KEY_OFFSET, key);
         overwriteVersion(version, sequence, value);
+        return version;
+    }
+
+    /** As {@link #appendVersion}, but it keeps {@code value}, which nobody may change. */
+    long appendAdoptedVersion(long sequence, long previousVersion, byte[] key, byte[] value) {
+        long version = appendVersion(sequence, previousVersion, key, null);
+        arena.writeInt(version + VALUE_LENGTH_OFFSET, value.length);
+        arena.writeInt(version + CAPACITY_OFFSET, ~arena.adoptArray(value));
         return version;
     }
 
@@ -84,11 +94,24 @@ final class Versions {
 
     /** Returns the value of a version that is not a deletion. */
     byte[] copyValue(long version) {
-        return arena.readBytes(getValueAddress(version), arena.readInt(version + VALUE_LENGTH_OFFSET));
+        byte[] adoptedValue = findAdoptedValue(version);
+        return adoptedValue != null
+                ? adoptedValue.clone()
+                : arena.readBytes(getValueAddress(version), arena.readInt(version + VALUE_LENGTH_OFFSET));
+    }
+
+    /** As {@link #copyValue}, for a caller that does not change the array. */
+    byte[] shareValue(long version) {
+        byte[] adoptedValue = findAdoptedValue(version);
+        return adoptedValue != null ? adoptedValue : copyValue(version);
     }
 
     /** As {@link #copyValue}, but reads in place. The caller holds a pin while it uses the reader. */
     ByteReader borrowValue(long version) {
+        byte[] adoptedValue = findAdoptedValue(version);
+        if (adoptedValue != null) {
+            return new ByteReader(adoptedValue);
+        }
         int length = arena.readInt(version + VALUE_LENGTH_OFFSET);
         return new ByteReader(arena.getChunk(version), (int) getValueAddress(version), length);
     }
@@ -116,13 +139,19 @@ final class Versions {
 
     private int sumCacheLines(long version) {
         byte[] chunk = arena.getChunk(version);
-        int valueEnd = (int) getValueAddress(version) + arena.readInt(version + VALUE_LENGTH_OFFSET);
+        int valueEnd = (int) getValueAddress(version)
+                + (findAdoptedValue(version) == null ? arena.readInt(version + VALUE_LENGTH_OFFSET) : 0);
         int endOffset = Math.min(valueEnd, (int) version + MAX_PREFETCH_BYTES);
         int sum = chunk[endOffset - 1];
         for (int offset = (int) version + CACHE_LINE_BYTES; offset < endOffset; offset += CACHE_LINE_BYTES) {
             sum += chunk[offset];
         }
         return sum;
+    }
+
+    private byte @Nullable [] findAdoptedValue(long version) {
+        int capacity = arena.readInt(version + CAPACITY_OFFSET);
+        return capacity < 0 ? arena.getAdoptedArray(~capacity) : null;
     }
 
     private long getValueAddress(long version) {

@@ -28,6 +28,9 @@ final class WriteBuffer {
     /** The sequence for reading the newest versions without a pin. */
     static final long LATEST = Long.MAX_VALUE;
 
+    /** One entry can write a thousand full records of images. */
+    private static final int MIN_ADOPTED_RECORD_BYTES = 64 << 10;
+
     private static final int SCAN_ADDRESS_COUNT = 256;
     private static final int MAX_INFERRED_RANGE_DELETION_COUNT = 64;
     private static final int RANGE_DELETION_OVERHEAD_BYTES = 96;
@@ -270,7 +273,7 @@ final class WriteBuffer {
         forEachAddress(families[family.ordinal()].keys(), start, end, address -> {
             byte[] key = versions.copyKey(address);
             if (!versions.isDeletion(address)) {
-                sink.put(family, key, versions.copyValue(address));
+                sink.put(family, key, versions.shareValue(address));
             } else if (deletions.stream().noneMatch(deletion -> deletion.covers(key))) {
                 sink.delete(family, key);
             }
@@ -312,9 +315,16 @@ final class WriteBuffer {
         long address = arena.readLong(field);
         if (address != Arena.NULL_ADDRESS && isUnpinned(address) && versions.hasCapacity(address, value)) {
             versions.overwriteVersion(address, lastSequence, value);
+        } else if (value != null && isAdopted(family, value)) {
+            arena.writeLong(field, versions.appendAdoptedVersion(lastSequence, address, key, value));
         } else {
             arena.writeLong(field, versions.appendVersion(lastSequence, address, key, value));
         }
+    }
+
+    private boolean isAdopted(Family family, byte[] value) {
+        return arena.exceedsChunk(value.length)
+                || (family == Family.CHANGE_LOG && value.length >= MIN_ADOPTED_RECORD_BYTES);
     }
 
     /** Returns false if a write after the sequence of {@code interval} may have put a record into it. */

@@ -1,5 +1,6 @@
 package io.rangeview.storage.range;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.storage.StoreIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,12 +47,31 @@ final class MergingIterator implements StoreIterator {
 
     @Override
     public byte[] getValue() {
-        return positions.element().source().iterator().getValue();
+        return getIterator().getValue();
+    }
+
+    @Override
+    public ByteReader borrowValue() {
+        return getIterator().borrowValue();
+    }
+
+    @Override
+    public int getValueLength() {
+        return getIterator().getValueLength();
+    }
+
+    @Override
+    public ByteReader borrowValuePrefix(int minBytes) {
+        return getIterator().borrowValuePrefix(minBytes);
     }
 
     @Override
     public void close() {
         sources.forEach(source -> source.iterator().close());
+    }
+
+    private StoreIterator getIterator() {
+        return positions.element().source().iterator();
     }
 
     private void advanceSource(Source source) {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.rocks;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * into a stored pack, and a deletion first splits the packs at its bounds.
  */
 final class PackingSink implements WriteSink {
-    /** A reader of one record decodes this much, and a scan reads this much at a time. */
-    private static final int PACK_BYTES = 64 << 10;
+    /** A record of this size is stored by itself, which saves its copies into and out of a pack. */
+    private static final int LARGE_RECORD_BYTES = 4 * RecordPack.PACK_BYTES;
 
     private final WriteSink target;
     private final Function<Scan, StoreIterator> storedPacks;
@@ -42,7 +44,7 @@ final class PackingSink implements WriteSink {
             return;
         }
         if (!continuesOpenPack(key)) {
-            List<RecordPack.Entry> storedEntries = readFirstPackFrom(key);
+            List<RecordPack.Entry> storedEntries = readFirstPackFrom(key, _ -> true);
             unmergedEntries.addAll(storedEntries);
             lastStoredEntry = storedEntries.isEmpty() ? null : storedEntries.getLast();
         }
@@ -82,10 +84,16 @@ final class PackingSink implements WriteSink {
     }
 
     private void addEntry(RecordPack.Entry entry) {
-        if (openPack.getByteCount() >= PACK_BYTES) {
+        boolean isStoredAlone =
+                entry.value().length >= LARGE_RECORD_BYTES && !RecordPack.hasMarker(new ByteReader(entry.value()));
+        if (isStoredAlone || openPack.getByteCount() >= RecordPack.PACK_BYTES) {
             writeOpenPack();
         }
-        openPack.addRecord(entry.key(), entry.value());
+        if (isStoredAlone) {
+            target.put(Family.CHANGE_LOG, entry.key(), entry.value());
+        } else {
+            openPack.addRecord(entry.key(), entry.value());
+        }
     }
 
     private void writeOpenPack() {
@@ -104,7 +112,7 @@ final class PackingSink implements WriteSink {
 
     /** The lower part is written first, so a concurrent reader finds records twice instead of missing them. */
     private void splitPackAt(byte[] bound) {
-        List<RecordPack.Entry> entries = readFirstPackFrom(bound);
+        List<RecordPack.Entry> entries = readFirstPackFrom(bound, firstSlot -> firstSlot.precedesKey(bound));
         int lowerCount =
                 (int) entries.stream().filter(entry -> entry.precedesKey(bound)).count();
         if (lowerCount > 0) {
@@ -118,11 +126,12 @@ final class PackingSink implements WriteSink {
         writeOpenPack();
     }
 
-    /** Returns the records of the first pack of the key's group that ends at or after {@code key}, or none. */
-    private List<RecordPack.Entry> readFirstPackFrom(byte[] key) {
+    /** Returns the records of the first pack of the key's group that ends at or after {@code key}, if {@code filter} accepts the first of them. */
+    private List<RecordPack.Entry> readFirstPackFrom(byte[] key, Predicate<StoredPack.Slot> filter) {
         writePendingRecords();
         try (StoreIterator packs = storedPacks.apply(new Scan(key, RecordPack.getGroupEnd(key), false, false))) {
-            return packs.next() ? RecordPack.decodeEntries(packs.getKey(), packs.getValue()) : List.of();
+            StoredPack pack = packs.next() ? new StoredPack(packs) : null;
+            return pack != null && filter.test(pack.getSlots().getFirst()) ? pack.listEntries() : List.of();
         }
     }
 }

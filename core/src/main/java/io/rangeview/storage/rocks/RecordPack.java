@@ -3,9 +3,7 @@ package io.rangeview.storage.rocks;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Consecutive change log records in one RocksDB value, stored under the key of the last. Packs are large enough for RocksDB's
@@ -15,10 +13,15 @@ import java.util.List;
  * 0x00, 0xFF, and for each record: length of the prefix shared with the previous key (varint), rest of the key, value
  * </pre>
  *
- * <p>Invariant: the keys of a pack have one {@link #getGroupEnd group}, and no other key is stored between them. A value of store
- * format 1 or 2 is a single record, and never starts with the two marker bytes.
+ * <p>Invariant: the keys of a pack have one {@link #getGroupEnd group}, and no other key is stored between them. A value that does
+ * not start with the two marker bytes is a single record: a large one, or any of store format 1 or 2.
  */
 final class RecordPack {
+    /** A reader of one record decodes this much, and a scan reads this much at a time. Every record of a pack starts within it. */
+    static final int PACK_BYTES = 64 << 10;
+
+    static final int MARKER_BYTES = 2;
+
     private static final byte[] MARKER = {0, (byte) 0xFF};
     private static final int GROUP_PREFIX_BYTES = Long.BYTES;
 
@@ -42,23 +45,11 @@ final class RecordPack {
         return end;
     }
 
-    /** Returns the records that RocksDB stores under {@code storedKey}, in key order. */
-    static List<Entry> decodeEntries(byte[] storedKey, byte[] storedValue) {
-        if (!Arrays.equals(Arrays.copyOf(storedValue, MARKER.length), MARKER)) {
-            return List.of(new Entry(storedKey, storedValue));
-        }
-        ByteReader reader = new ByteReader(storedValue);
-        reader.skip(MARKER.length);
-        List<Entry> entries = new ArrayList<>();
-        byte[] key = {};
-        while (reader.hasRemaining()) {
-            int sharedLength = reader.readVarInt();
-            int suffixLength = reader.readCount();
-            key = Arrays.copyOf(key, sharedLength + suffixLength);
-            System.arraycopy(storedValue, reader.skip(suffixLength), key, sharedLength, suffixLength);
-            entries.add(new Entry(key, reader.readBytes()));
-        }
-        return entries;
+    /** Returns whether the value at {@code reader}, which it does not advance, is a pack and not a single record. */
+    static boolean hasMarker(ByteReader reader) {
+        int offset = reader.getPosition();
+        return reader.getRemaining() >= MARKER.length
+                && Arrays.equals(reader.getArray(), offset, offset + MARKER.length, MARKER, 0, MARKER.length);
     }
 
     /** Returns whether {@code key} may follow the records of this pack, which must not be empty. */

@@ -18,6 +18,7 @@ import org.rocksdb.Snapshot;
 /** An iterator of a {@link RocksStore}. Its monitor lets the store close it safely while a worker uses it. */
 final class RocksCursor implements StoreIterator, RocksHandle {
     private static final long BULK_READAHEAD_BYTES = 256 << 10;
+    private static final byte[] NO_BYTES = {};
 
     private final Path directory;
     private final Set<RocksHandle> openHandles;
@@ -102,6 +103,19 @@ final class RocksCursor implements StoreIterator, RocksHandle {
             valueBuffer = buffer;
         }
         return new ByteReader(buffer, 0, length);
+    }
+
+    @Override
+    public synchronized int getValueLength() {
+        checkAtRecord();
+        return iterator.value(NO_BYTES);
+    }
+
+    @Override
+    public synchronized ByteReader borrowValuePrefix(int minBytes) {
+        byte[] prefix = new byte[Math.min(minBytes, getValueLength())];
+        iterator.value(prefix);
+        return new ByteReader(prefix);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of an image in the archive's log: a tag byte, and the components. Archives store this encoding. */
 public sealed interface ArchivedChange extends Encodable {
@@ -30,7 +31,9 @@ public sealed interface ArchivedChange extends Encodable {
     record RowVersion(long digestDelta, RowMutation mutation) implements ArchivedChange {
         @Override
         public void writeTo(ByteWriter writer) {
-            mutation.writeTo(writer.writeByte(ROW_TAG).writeLong(digestDelta));
+            // With an exact capacity, a large record needs no further copy.
+            writer.writeByte(ROW_TAG).writeLong(digestDelta).ensureCapacity(mutation.getEncodedLength());
+            mutation.writeTo(writer);
         }
     }
 
@@ -95,6 +98,20 @@ public sealed interface ArchivedChange extends Encodable {
                     .writeVarLong(version)
                     .writeBytes(encodedSchema);
         }
+    }
+
+    /** As {@link #readFrom}, but it reads only the digest delta of a row, so {@code payload} must have no further change. */
+    static ArchivedChange readWithoutRow(ByteReader payload) {
+        if (payload.getArray()[payload.getPosition()] != ROW_TAG) {
+            return readFrom(payload);
+        }
+        payload.skip(1);
+        return new RowVersion(payload.readLong(), RowMutation.createDelete(new byte[0], List.of()));
+    }
+
+    /** Returns null unless {@code payload}, which may be truncated, starts with a {@link TransactionPart}. */
+    static @Nullable TransactionPart readPart(ByteReader payload) {
+        return payload.readByte() == PART_TAG ? new TransactionPart(payload.readLong()) : null;
     }
 
     static ArchivedChange readFrom(ByteReader reader) {

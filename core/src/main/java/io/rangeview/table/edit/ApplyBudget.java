@@ -23,7 +23,7 @@ public final class ApplyBudget {
     public static final long MAX_WRITE_BYTES = 80 << 20;
 
     public static final long MAX_STEP_BYTES = 16 << 20;
-    static final long LARGE_ENTRY_BYTES = 4 << 20;
+    public static final long LARGE_ENTRY_BYTES = 4 << 20;
 
     /** Other writes may have grown the rows of a logged part since its check. Beyond this, the part waits. */
     private static final long MAX_LOGGED_PART_BYTES = 100 << 20;

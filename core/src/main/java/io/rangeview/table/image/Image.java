@@ -17,10 +17,12 @@ public record Image(ImagePosition position, long timeMicros, ByteReader payload)
         writer.setInt(payloadOffset - Integer.BYTES, writer.getLength() - payloadOffset);
     }
 
-    static Image readFrom(ByteReader reader) {
+    static Image readFrom(ByteReader reader, boolean mayBeTruncated) {
         ImagePosition position = ImagePosition.readFrom(reader);
         long timeMicros = reader.readLong();
         int length = reader.readInt();
-        return new Image(position, timeMicros, new ByteReader(reader.getArray(), reader.skip(length), length));
+        int readableLength = mayBeTruncated ? Math.min(length, reader.getRemaining()) : length;
+        return new Image(
+                position, timeMicros, new ByteReader(reader.getArray(), reader.skip(readableLength), readableLength));
     }
 }

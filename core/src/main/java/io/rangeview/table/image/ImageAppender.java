@@ -12,8 +12,6 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Appends the images of one batch of entries to the logs of a range. It blocks on the disk. */
 public final class ImageAppender {
-    /** A reader holds a whole record. One image may exceed this. */
-    private static final int MAX_RECORD_BYTES = 64 << 10;
 
     private static final int INITIAL_RECORD_BYTES = 1024;
 
@@ -86,7 +84,7 @@ public final class ImageAppender {
                 new ImagePosition(entryIndex, previous.index() == entryIndex ? previous.ordinal() + 1 : 0);
         record.maxTimeMicros = Math.max(record.maxTimeMicros, timeMicros);
         Image.writeImage(record.lastPosition, timeMicros, payload, record.writer);
-        if (record.writer.getLength() >= MAX_RECORD_BYTES) {
+        if (record.writer.getLength() >= ImageLog.RECORD_BYTES) {
             openRecords.remove(record);
             writeRecord(record);
         }

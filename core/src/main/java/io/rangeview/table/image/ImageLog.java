@@ -8,6 +8,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,22 @@ import org.jspecify.annotations.Nullable;
 public record ImageLog(StoreReader store, RangeKeyspace keyspace, int logId) {
     public static final int ARCHIVE_LOG_ID = 0;
 
+    /** A reader of a larger record first reserves its memory. */
+    public static final int LARGE_RECORD_BYTES = 1 << 20;
+
+    /** Every image of a record starts within these bytes. Only the last can exceed them. */
+    static final int RECORD_BYTES = 64 << 10;
+
+    /** What {@link #visitImageHeads} reads at least of a payload. */
+    private static final int HEAD_BYTES = 1024;
+
     /** A point between two images: the position of the earlier one, and the size of the images up to it. */
     public record Boundary(ImagePosition position, long byteOffset) {}
 
     /** Returns the boundary before the first retained image, or null if the log does not exist or is lost. */
     public @Nullable Boundary findStart() {
         try (StoreIterator records = openIterator(ImagePosition.MIN, false)) {
-            RecordHeader header = records.next() ? RecordHeader.readFrom(records.borrowValue()) : null;
+            RecordHeader header = records.next() ? readHeader(records) : null;
             return header == null ? null : new Boundary(header.previousPosition(), header.byteOffset());
         }
     }
@@ -46,17 +56,45 @@ public record ImageLog(StoreReader store, RangeKeyspace keyspace, int logId) {
      * @return false if the next image is trimmed or lost, or if the log had not started by then
      */
     public boolean visitImages(ImagePosition afterPosition, long lastIndex, Predicate<Image> visitor) {
+        return visitImages(afterPosition, lastIndex, _ -> true, visitor);
+    }
+
+    /** @param recordFilter gets the size of each record before it is loaded, which can be twice that of a row. False ends the visit */
+    public boolean visitImages(
+            ImagePosition afterPosition, long lastIndex, IntPredicate recordFilter, Predicate<Image> visitor) {
+        return visitRecords(afterPosition, lastIndex, Integer.MAX_VALUE, recordFilter, visitor);
+    }
+
+    /** As {@link #visitImages}, but a payload may end after its first fields, so no large image is loaded. */
+    public boolean visitImageHeads(ImagePosition afterPosition, long lastIndex, Predicate<Image> visitor) {
+        return visitRecords(afterPosition, lastIndex, RECORD_BYTES + HEAD_BYTES, _ -> true, visitor);
+    }
+
+    private boolean visitRecords(
+            ImagePosition afterPosition,
+            long lastIndex,
+            int prefixBytes,
+            IntPredicate recordFilter,
+            Predicate<Image> visitor) {
         ImagePosition position = afterPosition;
         boolean hasRecord = false;
         try (StoreIterator records = openIterator(afterPosition, false)) {
             while (records.next()) {
                 hasRecord = true;
-                ByteReader reader = new ByteReader(records.getValue());
-                if (RecordHeader.readFrom(reader).previousPosition().isAfter(position)) {
+                if (readHeader(records).previousPosition().isAfter(position)) {
                     return false;
                 }
+                if (!ImageKeys.decodePosition(records.getKey()).isAfter(position)) {
+                    continue;
+                }
+                if (!recordFilter.test(records.getValueLength())) {
+                    return true;
+                }
+                ByteReader reader = records.borrowValuePrefix(prefixBytes);
+                boolean isTruncated = reader.getRemaining() < records.getValueLength();
+                RecordHeader.readFrom(reader);
                 while (reader.hasRemaining()) {
-                    Image image = Image.readFrom(reader);
+                    Image image = Image.readFrom(reader, isTruncated);
                     if (image.position().index() > lastIndex) {
                         return true;
                     }
@@ -130,8 +168,7 @@ public record ImageLog(StoreReader store, RangeKeyspace keyspace, int logId) {
             try (StoreIterator records = openIterator(new ImagePosition(index, 0), false)) {
                 while (records.next()) {
                     Boundary recordEnd = readEnd(records);
-                    boolean isKept =
-                            !isExpired.test(RecordHeader.readFrom(records.borrowValue()), recordEnd.position());
+                    boolean isKept = !isExpired.test(readHeader(records), recordEnd.position());
                     if (isKept && probedEnd != null) {
                         return probedEnd;
                     }
@@ -155,9 +192,13 @@ public record ImageLog(StoreReader store, RangeKeyspace keyspace, int logId) {
     }
 
     private static Boundary readEnd(StoreIterator records) {
-        ByteReader reader = records.borrowValue();
-        RecordHeader header = RecordHeader.readFrom(reader);
-        return new Boundary(ImageKeys.decodePosition(records.getKey()), header.byteOffset() + reader.getRemaining());
+        RecordHeader header = readHeader(records);
+        long imageBytes = (long) records.getValueLength() - header.toBytes().length;
+        return new Boundary(ImageKeys.decodePosition(records.getKey()), header.byteOffset() + imageBytes);
+    }
+
+    private static RecordHeader readHeader(StoreIterator records) {
+        return RecordHeader.readFrom(records.borrowValuePrefix(HEAD_BYTES));
     }
 
     private StoreIterator openIterator(ImagePosition firstPosition, boolean isReversed) {

@@ -397,6 +397,10 @@ public final class BaseReplica {
         return appliedSeconds.computeSecondsAfter(index) > TimeUnit.NANOSECONDS.toSeconds(ageNanos);
     }
 
+    public LargeEntryPermits getLargeEntryPermits() {
+        return environment.largeEntryPermits();
+    }
+
     /** Returns {@code workers} for tasks that read the change log from {@code firstIndex} on, within a limit of memory. */
     public WorkerPool limitChangeLogReads(WorkerPool workers, long firstIndex) {
         return changeLogReads.limitWorkers(workers, firstIndex);

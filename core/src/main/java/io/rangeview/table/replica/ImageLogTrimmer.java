@@ -8,6 +8,7 @@ import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.image.ImageLog;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -26,10 +27,13 @@ public final class ImageLogTrimmer {
     private final DiskReservations disk;
     private final Counters counters;
     private List<LogSize> sizes = List.of();
-    private int runningTaskCount;
+    private boolean isRunning;
 
     /** The size of a log in the last round: within its retention time, and within the byte limit too. */
     private record LogSize(long unexpiredBytes, long retainedBytes) {}
+
+    private record Round(
+            Iterator<BaseReplica> replicas, long maxLogBytes, long archiveCutoffMicros, List<LogSize> sizes) {}
 
     ImageLogTrimmer(ShardRuntime runtime, DiskReservations disk, Counters counters) {
         this.runtime = runtime;
@@ -44,20 +48,16 @@ public final class ImageLogTrimmer {
 
     /** Trims the logs to {@code maxBytes} together, and to half of the space that bulk work could use without them. */
     void trimLogs(List<BaseReplica> replicas, long maxBytes, long archiveCutoffMicros) {
-        if (runningTaskCount > 0) {
+        if (isRunning) {
             return;
         }
         long availableBytes = disk.getAvailableBytes(DiskPriority.BULK) / runtime.shardCount();
         long maxLogBytes = computeMaxLogBytes(
                 sizes.stream().mapToLong(LogSize::unexpiredBytes).sorted().toArray(),
                 Math.clamp(getRetainedBytes() / 2 + availableBytes / 2, Math.min(MIN_BYTES, maxBytes), maxBytes));
-        List<LogSize> newSizes = new ArrayList<>();
-        for (BaseReplica replica : replicas) {
-            if (!replica.getSchema().listImageLogIds().isEmpty()) {
-                trimReplica(replica, maxLogBytes, archiveCutoffMicros, newSizes);
-            }
-        }
-        publishSizesIfComplete(newSizes);
+        isRunning = true;
+        trimNextReplica(
+                new Round(List.copyOf(replicas).iterator(), maxLogBytes, archiveCutoffMicros, new ArrayList<>()));
     }
 
     /** Returns the size to which the largest logs must be cut, so that all have at most {@code totalBytes}. */
@@ -74,11 +74,25 @@ public final class ImageLogTrimmer {
         return remainingBytes / Math.max(1, remainingCount);
     }
 
-    private void trimReplica(BaseReplica replica, long maxLogBytes, long archiveCutoffMicros, List<LogSize> newSizes) {
+    /** One replica at a time, because RocksDB loads a whole record to read its header. */
+    private void trimNextReplica(Round round) {
+        while (round.replicas().hasNext()) {
+            BaseReplica replica = round.replicas().next();
+            if (!replica.isClosed() && !replica.getSchema().listImageLogIds().isEmpty()) {
+                trimReplica(replica, round);
+                return;
+            }
+        }
+        isRunning = false;
+        publishSizes(round.sizes());
+    }
+
+    private void trimReplica(BaseReplica replica, Round round) {
+        long maxLogBytes = round.maxLogBytes();
         List<Supplier<LogSize>> tasks = new ArrayList<>();
         if (replica.getSchema().listImageLogIds().contains(ImageLog.ARCHIVE_LOG_ID)) {
 
-            tasks.add(() -> trimLog(replica, ImageLog.ARCHIVE_LOG_ID, archiveCutoffMicros, maxLogBytes));
+            tasks.add(() -> trimLog(replica, ImageLog.ARCHIVE_LOG_ID, round.archiveCutoffMicros(), maxLogBytes));
         }
         for (BaseTable table : replica.getSchema().listStreamTables()) {
             long retentionMicros = TimeUnit.SECONDS.toMicros(ChangeStreams.getRetentionSeconds(table.getTable()));
@@ -89,25 +103,22 @@ public final class ImageLogTrimmer {
         }
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();
-        runningTaskCount++;
+
         runtime.backgroundWorkers()
                 .submit(() -> tasks.stream().map(Supplier::get).toList(), replicaSizes -> {
                     barrier.endTask();
-                    runningTaskCount--;
-                    newSizes.addAll(replicaSizes);
-                    publishSizesIfComplete(newSizes);
+                    round.sizes().addAll(replicaSizes);
+                    trimNextReplica(round);
                 });
     }
 
-    private void publishSizesIfComplete(List<LogSize> newSizes) {
-        if (runningTaskCount == 0) {
-            long previousBytes = getRetainedBytes();
-            sizes = newSizes;
-            counters.add(Counters.Counter.CHANGE_STREAM_BYTES, getRetainedBytes() - previousBytes);
-            sizes.forEach(size -> counters.add(
-                    Counters.Counter.CHANGE_STREAM_EVICTED_BYTES,
-                    Math.max(0, size.unexpiredBytes() - size.retainedBytes())));
-        }
+    private void publishSizes(List<LogSize> newSizes) {
+        long previousBytes = getRetainedBytes();
+        sizes = newSizes;
+        counters.add(Counters.Counter.CHANGE_STREAM_BYTES, getRetainedBytes() - previousBytes);
+        sizes.forEach(size -> counters.add(
+                Counters.Counter.CHANGE_STREAM_EVICTED_BYTES,
+                Math.max(0, size.unexpiredBytes() - size.retainedBytes())));
     }
 
     /** The removal log has at most a fiftieth of the bytes, and is not counted. */

@@ -1,7 +1,10 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.memory.MemoryAccount;
+import io.rangeview.table.edit.ApplyBudget;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * A node's permits for log entries that need much memory. An entry cannot stop once it has started, so the number of permits assumes
@@ -48,6 +51,17 @@ public final class LargeEntryPermits {
                 heldBytes = 0;
                 permits.release();
             }
+        }
+    }
+
+    /** Runs {@code task} on this worker. Its argument takes the memory that it is about to need, and blocks for a permit if that is large. */
+    public <T> T runTask(Function<LongConsumer, T> task) {
+        try (Permit permit = createPermit()) {
+            return task.apply(byteCount -> {
+                if (byteCount > ApplyBudget.LARGE_ENTRY_BYTES) {
+                    permit.acquirePermit(byteCount);
+                }
+            });
         }
     }
 

@@ -44,6 +44,11 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     /** The changed rows of this many snapshots, which a shard may serve at once, share the limit of {@link #changedRowMemory}. */
     private static final int SNAPSHOTS_PER_ACCOUNT = 4;
 
+    /** A record is in its chunk, and encoded on the heap and in a socket buffer. */
+    private static final int IMAGE_COPY_COUNT = 3;
+
+    private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** A busy node delays each task of a background worker, so one task reads up to this many chunks, and ends at {@link #READ_AHEAD_BYTES}. */
     private static final int READ_AHEAD_CHUNKS = 8;
 
@@ -52,6 +57,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
     private final ReplicaEnvironment environment;
     private final Stores stores;
     private final MemoryAccount changedRowMemory;
+    private final MemoryAccount imageMemory;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
 
     /** The replicas that have recently asked for a snapshot. */
@@ -65,6 +71,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         this.environment = environment;
         this.stores = stores;
         this.changedRowMemory = environment.getAccount(MemoryUse.SNAPSHOT_CHANGES);
+        this.imageMemory = environment.getAccount(MemoryUse.TRANSFERRED_IMAGES);
         this.replicaFinder = replicaFinder;
     }
 
@@ -121,6 +128,10 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         private SnapshotRequest request;
         private @Nullable RangeScan scan;
         private @Nullable SnapshotChunker chunker;
+
+        /** Reserved for the next chunk. */
+        private long imageBytes;
+
         private long changedRowBytes;
         private long unsentBytes;
 
@@ -154,6 +165,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
         @Override
         public void close() {
             setChangedRowBytes(0);
+            imageMemory.releaseBytes(imageBytes);
+            imageBytes = 0;
             addUnsentBytes(-unsentBytes);
             unsentChunks.forEach(unsent -> unsent.chunk().release().run());
             if (scan != null) {
@@ -310,10 +323,20 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 sendNextChunk(callback);
                 return;
             }
+            long requiredBytes = (long) IMAGE_COPY_COUNT * getNextLargeRecordBytes();
+            if (requiredBytes > 0 && !imageMemory.tryReserveBytes(requiredBytes)) {
+                environment.runtime().loop().schedule(MEMORY_POLL_NANOS, () -> startRead(openedScan, callback));
+                return;
+            }
+            imageBytes = requiredBytes;
             environment
                     .runtime()
                     .backgroundWorkers()
                     .submit(() -> CheckedRead.run(() -> readChunks(openedScan)), read -> finishRead(read, callback));
+        }
+
+        private int getNextLargeRecordBytes() {
+            return chunker == null ? 0 : chunker.getNextLargeRecordBytes();
         }
 
         /** An empty chunk is a step of a check, which is long enough for one task. */
@@ -327,6 +350,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 byteCount += last.byteCount();
             } while (!last.isLast()
                     && last.byteCount() > 0
+                    && getNextLargeRecordBytes() == 0
                     && byteCount < READ_AHEAD_BYTES
                     && chunks.size() < READ_AHEAD_CHUNKS);
             return chunks;
@@ -343,8 +367,10 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             }
             SnapshotChunk chunk = chunker.readChunk();
             setChangedRowBytes(chunker.getChangedRowBytes());
+            long reservedBytes = imageBytes;
+            imageBytes = 0;
             return new ReadChunk(
-                    new Chunk(chunk, chunk.countBytes(), chunk.isLast()),
+                    new Chunk(chunk, chunk.countBytes(), chunk.isLast(), () -> imageMemory.releaseBytes(reservedBytes)),
                     chunk.rows().size());
         }
 

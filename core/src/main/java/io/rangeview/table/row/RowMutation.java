@@ -135,6 +135,22 @@ public record RowMutation(
         writer.writeList(removedLargeColumnIds, (columnId, output) -> output.writeVarLong(columnId));
     }
 
+    /** Returns the length of {@link #writeTo}'s encoding. */
+    public int getEncodedLength() {
+        int length = ByteWriter.getBytesSize(key.length)
+                + (record == null ? 1 : ByteWriter.getVarLongSize(record.length + 1L) + record.length)
+                + ByteWriter.getVarLongSize(largeValues.size())
+                + ByteWriter.getVarLongSize(removedLargeColumnIds.size());
+        for (LargeValue largeValue : largeValues) {
+            length += ByteWriter.getVarLongSize(largeValue.columnId())
+                    + ByteWriter.getBytesSize(largeValue.value().length);
+        }
+        for (int columnId : removedLargeColumnIds) {
+            length += ByteWriter.getVarLongSize(columnId);
+        }
+        return length;
+    }
+
     public static RowMutation readFrom(ByteReader reader) {
         return new RowMutation(
                 reader.readBytes(),

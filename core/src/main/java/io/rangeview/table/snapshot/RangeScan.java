@@ -135,7 +135,7 @@ public final class RangeScan implements AutoCloseable {
     public boolean scanChangeLog(long maxBytes) {
         long endBytes = scannedBytes + maxBytes;
         if (uncheckedImages.hasRemainingRecords()) {
-            scannedBytes += uncheckedImages.scanChunk(maxBytes, _ -> {});
+            scannedBytes += uncheckedImages.checkChunk(maxBytes);
             return true;
         }
         try (StoreIterator records = getChangeLog().openIterator(nextChangeLogIndex, false)) {

@@ -25,6 +25,7 @@ public record SnapshotChunk(
         @Nullable SnapshotBase progress)
         implements TransferredChunk {
     private static final Mode[] MODES = Mode.values();
+    private static final int RECORD_SLACK_BYTES = 128;
 
     /** The first byte of a chunk names its format, because receivers stage chunks on disk. */
     private static final int FORMAT_ONE_TAG = 2;
@@ -73,6 +74,10 @@ public record SnapshotChunk(
     public void writeTo(ByteWriter writer) {
         writer.writeByte(FORMAT_THREE_TAG).writeEnum(mode).writeList(rows, RowMutation::writeTo);
         writer.writeList(changeLogRecords, (record, output) -> output.writeBytes(record));
+        // Growing the buffer for the fields after a large record would double it.
+        writer.ensureCapacity(imageRecords.stream()
+                .mapToInt(record -> record.value().length + RECORD_SLACK_BYTES)
+                .sum());
         writer.writeList(imageRecords, StoredImageRecord::writeTo);
         writer.writeNullableBytes(checkpoint).writeNullableBytes(encodedSchema);
         SnapshotBase.writeNullable(progress, writer);

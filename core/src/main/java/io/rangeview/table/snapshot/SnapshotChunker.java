@@ -103,6 +103,11 @@ public final class SnapshotChunker {
         return changedRowBytes;
     }
 
+    /** As in {@link ImageRecordScan}. */
+    public int getNextLargeRecordBytes() {
+        return images.getNextLargeRecordBytes();
+    }
+
     public SnapshotChunk readChunk() {
         List<RowMutation> rows = new ArrayList<>();
         List<byte[]> records = new ArrayList<>();
@@ -112,7 +117,7 @@ public final class SnapshotChunker {
             case ROWS -> readRows(rows);
             case CHANGE_LOG -> {
                 if (images.hasRemainingRecords()) {
-                    images.scanChunk(chunkBytes, imageRecords::add);
+                    images.readChunk(chunkBytes, imageRecords::add);
                 } else if (changedRowBytes > maxChangedRowBytes && pendingCheck != null) {
                     pendingCheck = pendingCheck.checkChunk(CHECKED_BYTES_PER_CHUNK) ? pendingCheck : null;
                 } else if (changedRowBytes > maxChangedRowBytes) {

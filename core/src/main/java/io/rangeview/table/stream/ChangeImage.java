@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,6 @@ record ChangeImage(
         List<LargeValue> largeValues)
         implements Encodable {
     private static final Kind[] KINDS = Kind.values();
-    private static final int MAX_VALUE_OVERHEAD_BYTES = 40;
 
     /** The ordinals are stored. */
     enum Kind {
@@ -45,7 +45,22 @@ record ChangeImage(
         TRUNCATE
     }
 
-    record LargeValue(byte[] reference, byte[] value) {}
+    /** A decoded {@code value} is a view of the image's record, so a value that no reader selects is not copied. */
+    record LargeValue(byte[] reference, ByteBuffer value) {
+        LargeValue(byte[] reference, byte[] value) {
+            this(reference, ByteBuffer.wrap(value));
+        }
+
+        byte[] copyValue() {
+            byte[] bytes = new byte[value.remaining()];
+            value.duplicate().get(bytes);
+            return bytes;
+        }
+
+        private int getEncodedLength() {
+            return ByteWriter.getBytesSize(reference.length) + ByteWriter.getBytesSize(value.remaining());
+        }
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -58,11 +73,12 @@ record ChangeImage(
         writer.writeVarLong(prefixLength).writeVarLong(suffixLength).writeVarLong(middleLength);
         writer.writeRaw(newRow, prefixLength, middleLength);
         if (!largeValues.isEmpty()) {
-            writer.ensureCapacity(largeValues.stream()
-                    .mapToInt(largeValue -> MAX_VALUE_OVERHEAD_BYTES + largeValue.value().length)
-                    .sum());
-            largeValues.forEach(
-                    largeValue -> writer.writeBytes(largeValue.reference()).writeBytes(largeValue.value()));
+            // With an exact capacity, the record needs no further copy.
+            writer.ensureCapacity(
+                    largeValues.stream().mapToInt(LargeValue::getEncodedLength).sum());
+            largeValues.forEach(largeValue -> writer.writeBytes(largeValue.reference())
+                    .writeVarLong(largeValue.value().remaining())
+                    .writeRaw(largeValue.value().duplicate()));
         }
     }
 
@@ -97,7 +113,9 @@ record ChangeImage(
                 .finishArray();
         List<LargeValue> largeValues = new ArrayList<>(0);
         while (reader.hasRemaining()) {
-            largeValues.add(new LargeValue(reader.readBytes(), reader.readBytes()));
+            byte[] reference = reader.readBytes();
+            int length = reader.readCount();
+            largeValues.add(new LargeValue(reference, ByteBuffer.wrap(reader.getArray(), reader.skip(length), length)));
         }
         return new ChangeImage(kind, tableId, batchId, expirySeconds, rowKey, oldRow, newRow, largeValues);
     }

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class ChangePageReader {
     private final List<Change> changes = new ArrayList<>();
     private long imageBytes;
     private long resultBytes;
+    private int maxRecordBytes;
 
     private record Change(Image source, ChangeImage image, VisibleRow oldRow, VisibleRow newRow) {}
 
@@ -66,21 +68,26 @@ public final class ChangePageReader {
     /**
      * Returns the changes up to the entry at {@code lastIndex}, or none if this replica no longer has the first of them. Call it once.
      *
-     * @param memoryReserver gets the size of the result before its large values are loaded
+     * @param memoryReserver gets the size of the result and of the largest record, before a record or a large value is loaded
      */
     public Optional<ReadResult> readPage(long lastIndex, LongConsumer memoryReserver) {
+        IntPredicate recordFilter = recordBytes -> {
+            maxRecordBytes = Math.max(maxRecordBytes, recordBytes);
+            memoryReserver.accept(resultBytes + maxRecordBytes);
+            return true;
+        };
         ImagePosition endPosition = ImagePosition.afterEntry(lastIndex);
         ImagePosition startPosition = findStartPosition(endPosition);
         if (startPosition == null
                 || (endPosition.isAfter(startPosition)
-                        && !log.visitImages(startPosition, lastIndex, this::addChange))) {
+                        && !log.visitImages(startPosition, lastIndex, recordFilter, this::addChange))) {
             return Optional.empty();
         }
         if (request.rowLimit() == 0) {
             return Optional.of(createStartResult(lastIndex));
         }
-        memoryReserver.accept(resultBytes);
-        if (!loadLargeValues()) {
+        memoryReserver.accept(resultBytes + maxRecordBytes);
+        if (!loadLargeValues(recordFilter)) {
             return Optional.empty();
         }
         ByteWriter rows = new ByteWriter(Math.toIntExact(resultBytes + estimateOverheadBytes()));
@@ -165,7 +172,7 @@ public final class ChangePageReader {
         return byteCount;
     }
 
-    private boolean loadLargeValues() {
+    private boolean loadLargeValues(IntPredicate recordFilter) {
         for (Change change : changes) {
             for (Cell cell : change.oldRow().getStoredCells()) {
                 requestIfLarge(change, cell);
@@ -176,7 +183,7 @@ public final class ChangePageReader {
         }
         return changes.isEmpty()
                 || largeValues.loadRemovedValues(
-                        changes.getFirst().source().position().index());
+                        changes.getFirst().source().position().index(), recordFilter);
     }
 
     private void requestIfLarge(Change change, Cell cell) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class LargeValueResolver {
     private final ImageLog changeLog;
     private final ImageLog removalLog;
+
+    private final Map<ByteBuffer, ChangeImage.LargeValue> imageValuesByReference = new HashMap<>();
     private final Map<ByteBuffer, byte[]> valuesByReference = new HashMap<>();
     private final Set<ByteBuffer> removedReferences = new HashSet<>();
     private final LongHashSet removedReferenceHashes = new LongHashSet();
@@ -32,16 +35,18 @@ final class LargeValueResolver {
 
     void addValuesOf(ChangeImage image) {
         image.largeValues()
-                .forEach(largeValue ->
-                        valuesByReference.put(ByteBuffer.wrap(largeValue.reference()), largeValue.value()));
+                .forEach(largeValue -> imageValuesByReference.put(ByteBuffer.wrap(largeValue.reference()), largeValue));
     }
 
     /** Loads the value of {@code cell} if the row at {@code rowKey} still has it, and otherwise leaves it to {@link #loadRemovedValues}. */
     void requestValue(byte[] rowKey, Cell cell) {
         ByteBuffer reference = ByteBuffer.wrap(cell.payload());
-        if (valuesByReference.containsKey(reference) || removedReferences.contains(reference)) {
+        if (valuesByReference.containsKey(reference)
+                || imageValuesByReference.containsKey(reference)
+                || removedReferences.contains(reference)) {
             return;
         }
+
         StoreReader snapshot = changeLog.store();
         Cell currentCell = Cell.find(
                 BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, rowKey)).cells(), cell.columnId());
@@ -53,8 +58,10 @@ final class LargeValueResolver {
         }
     }
 
-    /** Searches the images from the entry at {@code firstIndex} on for the other requested values. Returns false if a log has a gap. */
-    boolean loadRemovedValues(long firstIndex) {
+    /** Searches the images from the entry at {@code firstIndex} on for the other requested values. Returns false if a log has a gap.
+     *
+     * @param recordFilter as in {@link ImageLog#visitImages} */
+    boolean loadRemovedValues(long firstIndex, IntPredicate recordFilter) {
         if (removedReferences.isEmpty()) {
             return true;
         }
@@ -62,8 +69,8 @@ final class LargeValueResolver {
         return removalLog.visitImages(ImagePosition.afterEntry(firstIndex - 1), Long.MAX_VALUE, image -> {
                     ValueRemoval removal = ValueRemoval.readFrom(image.payload());
                     if (removedReferenceHashes.contains(removal.referenceHash())) {
-                        isComplete.set(
-                                loadValuesAt(new ImagePosition(image.position().index(), removal.ordinal())));
+                        isComplete.set(loadValuesAt(
+                                new ImagePosition(image.position().index(), removal.ordinal()), recordFilter));
                     }
                     return isComplete.get() && !removedReferences.isEmpty();
                 })
@@ -71,16 +78,24 @@ final class LargeValueResolver {
     }
 
     byte @Nullable [] findValue(Cell cell) {
-        return cell.isLarge() ? valuesByReference.get(ByteBuffer.wrap(cell.payload())) : cell.payload();
+        if (!cell.isLarge()) {
+            return cell.payload();
+        }
+        ByteBuffer reference = ByteBuffer.wrap(cell.payload());
+        ChangeImage.LargeValue imageValue = imageValuesByReference.remove(reference);
+        if (imageValue != null) {
+            valuesByReference.put(reference, imageValue.copyValue());
+        }
+        return valuesByReference.get(reference);
     }
 
-    private boolean loadValuesAt(ImagePosition position) {
-        return changeLog.visitImages(position.getPredecessor(), position.index(), image -> {
+    private boolean loadValuesAt(ImagePosition position, IntPredicate recordFilter) {
+        return changeLog.visitImages(position.getPredecessor(), position.index(), recordFilter, image -> {
             for (ChangeImage.LargeValue largeValue :
                     ChangeImage.readFrom(image.payload()).largeValues()) {
                 ByteBuffer reference = ByteBuffer.wrap(largeValue.reference());
                 if (removedReferences.remove(reference)) {
-                    valuesByReference.put(reference, largeValue.value());
+                    valuesByReference.put(reference, largeValue.copyValue());
                 }
             }
             return false;

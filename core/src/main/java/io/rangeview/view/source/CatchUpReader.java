@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class CatchUpReader {
     static final int MAX_CHUNK_ROWS = 1024;
     private static final long MAX_CHUNK_BYTES = 4 << 20;
-    
-/** One row can have thousands of short index entries. */
-private static final int MUTATION_OVERHEAD_BYTES = 100;
 
-private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
+    /** One row can have thousands of short index entries. */
+    private static final int MUTATION_OVERHEAD_BYTES = 100;
+
+    private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
 
     /** Enough for 64 pending rows with short keys. */
     private static final long PENDING_BYTES_PER_CHUNK_ROW = 16 << 10;
@@ -113,7 +113,8 @@ private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
             return NoChunk.CHANGE_LOG_TRIMMED;
         }
         long endIndex = pendingRows.getScannedIndex() + (long) maxChunkRows * SCANNED_ENTRIES_PER_CHUNK_ROW;
-        boolean isReachable = pendingRows.hasTooManyRemovedKeys() || cache.visitEntries(changeLog, pendingRows.getScannedIndex(), logEnd.cursor(), (index, changes) -> {
+        boolean isReachable = pendingRows.hasTooManyRemovedKeys()
+                || cache.visitEntries(changeLog, pendingRows.getScannedIndex(), logEnd.cursor(), (index, changes) -> {
                     pendingRows.addEntry(index, changes, view);
                     return index < endIndex && !pendingRows.hasTooManyRemovedKeys();
                 });
@@ -213,7 +214,8 @@ private static final int SCANNED_ENTRIES_PER_CHUNK_ROW = 32;
                 : List.of();
         Set<byte[]> currentKeys = new TreeSet<>(Arrays::compareUnsigned);
         viewRows.forEach(viewRow -> currentKeys.add(viewRow.key()));
-        List<RowMutation> mutations = new ArrayList<>(2); for (byte[] removedKey : row.listRemovedKeys(view)) {
+        List<RowMutation> mutations = new ArrayList<>(2);
+        for (byte[] removedKey : row.listRemovedKeys(view)) {
             if (!currentKeys.contains(removedKey)) {
                 mutations.add(RowMutation.createDelete(removedKey, largeColumnIds));
             }

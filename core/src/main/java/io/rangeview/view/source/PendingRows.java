@@ -1,24 +1,25 @@
 package io.rangeview.view.source;
 
-import io.rangeview.table.row.IndexFunction;
-import org.agrona.collections.LongHashSet;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
+
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
+import io.rangeview.table.row.IndexFunction;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +68,13 @@ final class PendingRows {
         /** The distinct view keys that the row has left, and under which the subscriber may hold it. */
         private List<byte[]> removedKeys = List.of();
 
-/** Replaces {@link #removedKeys} in an index. */
-private @Nullable LongHashSet removedTermHashes;
+        /** Replaces {@link #removedKeys} in an index. */
+        private @Nullable LongHashSet removedTermHashes;
 
-/** The heap that the removed keys take once they are derived. */
-private long removedKeyBytes;
+        /** The heap that the removed keys take once they are derived. */
+        private long removedKeyBytes;
 
-/** The large cells that the subscriber may lack under the row's current view key. */
+        /** The large cells that the subscriber may lack under the row's current view key. */
         ColumnMask largeColumns = ColumnMask.NONE;
 
         /** Whether the row is in the subscribed view ranges at the scanned index. */
@@ -87,13 +88,18 @@ private long removedKeyBytes;
 
         private Row(byte[] baseKey, long firstIndex) {
             this.baseKey = baseKey;
-            this.firstIndex = firstIndex; }
+            this.firstIndex = firstIndex;
+        }
 
-List<byte[]> listRemovedKeys(ViewFunction view) {
-if (removedTermHashes == null) { return removedKeys; }
-IndexFunction index = requireNonNull(view.getIndex());
-return removedTermHashes.stream().map(termHash -> index.deriveKey(termHash, baseKey)).toList();
-}
+        List<byte[]> listRemovedKeys(ViewFunction view) {
+            if (removedTermHashes == null) {
+                return removedKeys;
+            }
+            IndexFunction index = requireNonNull(view.getIndex());
+            return removedTermHashes.stream()
+                    .map(termHash -> index.deriveKey(termHash, baseKey))
+                    .toList();
+        }
     }
 
     PendingRows(int viewId, BitSet viewRanges, FeedPosition position, long maxBytes) {
@@ -119,17 +125,18 @@ return removedTermHashes.stream().map(termHash -> index.deriveKey(termHash, base
     }
 
     /** Takes the removed keys from the first rows, until they have {@code maxBytes}. The caller must send their deletion before any further row. */
-List<byte[]> takeRemovedKeys(ViewFunction view, long maxBytes) {
-List<byte[]> keys = new ArrayList<>();
-long endBytes = Math.max(0, removedKeyBytes - maxBytes);
-for (Iterator<Row> rows = rowsByKey.values().iterator(); removedKeyBytes > endBytes; ) {
-Row row = rows.next();
-keys.addAll(row.listRemovedKeys(view));
-releaseRemovedKeys(row);
-row.removedKeys = List.of();
-row.removedTermHashes = null;
-}
-return keys; }
+    List<byte[]> takeRemovedKeys(ViewFunction view, long maxBytes) {
+        List<byte[]> keys = new ArrayList<>();
+        long endBytes = Math.max(0, removedKeyBytes - maxBytes);
+        for (Iterator<Row> rows = rowsByKey.values().iterator(); removedKeyBytes > endBytes; ) {
+            Row row = rows.next();
+            keys.addAll(row.listRemovedKeys(view));
+            releaseRemovedKeys(row);
+            row.removedKeys = List.of();
+            row.removedTermHashes = null;
+        }
+        return keys;
+    }
 
     /** Returns the feed's cursor once all removed rows are sent. */
     long getCursor() {
@@ -171,20 +178,24 @@ return keys; }
     }
 
     private void releaseRemovedKeys(Row row) {
-row.removedKeys.forEach(key -> allRemovedKeys.remove(ByteBuffer.wrap(key)));
-removedKeyBytes -= row.removedKeyBytes;
-row.removedKeyBytes = 0;
-}
+        row.removedKeys.forEach(key -> allRemovedKeys.remove(ByteBuffer.wrap(key)));
+        removedKeyBytes -= row.removedKeyBytes;
+        row.removedKeyBytes = 0;
+    }
 
-/** Returns false if {@code row} already has {@code key}. */
-private boolean addRemovedKey(Row row, byte[] key, SegmentChange change, ViewFunction view) {
-if (view.getIndex() != null) {
-if (row.removedTermHashes == null) { row.removedTermHashes = new LongHashSet(); }
-return row.removedTermHashes.add(Values.decodeInteger(requireNonNull(change.removedKey())));
-}
-if (row.removedKeys.isEmpty()) { row.removedKeys = new ArrayList<>(1); }
-return allRemovedKeys.add(ByteBuffer.wrap(key)) && row.removedKeys.add(key);
-}
+    /** Returns false if {@code row} already has {@code key}. */
+    private boolean addRemovedKey(Row row, byte[] key, SegmentChange change, ViewFunction view) {
+        if (view.getIndex() != null) {
+            if (row.removedTermHashes == null) {
+                row.removedTermHashes = new LongHashSet();
+            }
+            return row.removedTermHashes.add(Values.decodeInteger(requireNonNull(change.removedKey())));
+        }
+        if (row.removedKeys.isEmpty()) {
+            row.removedKeys = new ArrayList<>(1);
+        }
+        return allRemovedKeys.add(ByteBuffer.wrap(key)) && row.removedKeys.add(key);
+    }
 
     private void addChange(long index, RowChange rowChange, SegmentChange change, ViewFunction view) {
         ByteBuffer key = ByteBuffer.wrap(rowChange.rowKey());
@@ -198,7 +209,8 @@ return allRemovedKeys.add(ByteBuffer.wrap(key)) && row.removedKeys.add(key);
             rowBytes += ROW_OVERHEAD_BYTES + row.baseKey.length;
         }
         byte[] removedKey = findRemovedKey(rowChange, change, view);
-        if (removedKey != null && !row.hasChangedKey && addRemovedKey(row, removedKey, change, view)) { row.removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
+        if (removedKey != null && !row.hasChangedKey && addRemovedKey(row, removedKey, change, view)) {
+            row.removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
             removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
         }
         if (view.getIndex() != null && view.getIndex().isMultiValued()) {

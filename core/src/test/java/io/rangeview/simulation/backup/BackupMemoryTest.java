@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.RangeImage;
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.memory.MemoryAccounts;
+import io.rangeview.memory.MemoryUse;
+import io.rangeview.node.NodeOptions;
 import io.rangeview.simulation.RetainedBytes;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.snapshot.RangeScan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +44,33 @@ final class BackupMemoryTest {
         assertThat(RetainedBytes.countInstances(cluster, RangeSchema.class) - initialSchemaCount)
                 .as("additional schemas")
                 .isLessThan(RANGE_COUNT / 4);
+    }
+
+    @Test
+    void archiveReservesMemoryForALargeImage() {
+        int cellBytes = 2 << 20;
+        ShipmentCluster cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "archive", 1, 1, 3),
+                NodeOptions.DEFAULT,
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        List<MemoryAccounts> accounts = new ArrayList<>();
+        cluster.getCluster()
+                .getMachines()
+                .forEach(machine ->
+                        machine.callNode(node -> accounts.add(node.getDatabase().getMemoryAccounts())));
+        ArchiveFixtures.startArchive(cluster);
+        cluster.getCluster().getBackupStorage().setLatency(Duration.ofMillis(200));
+        cluster.writeRows(cluster.getMachine(0), 1, 1, cellBytes);
+        long writeMicros = ArchiveFixtures.markTime(cluster);
+        LongSummaryStatistics reservedBytes = new LongSummaryStatistics();
+
+        cluster.waitUntil("the row is archived", () -> {
+            accounts.forEach(memory -> reservedBytes.accept(memory.sumUsedBytes(MemoryUse.BACKUP_READERS)));
+            return ArchiveFixtures.getProgress(cluster).endMicros() >= writeMicros;
+        });
+
+        assertThat(reservedBytes.getMax()).isGreaterThan(2L * cellBytes);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.rangeview.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
@@ -34,12 +35,15 @@ final class RecordPackTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Store model = new SimulatedStore(random.split());
     private int nextIndex;
+    private boolean hasLargeRecords;
 
     @TempDir
     Path directory;
 
-    @Test
-    void matchesUnpackedStoreUnderAppendsOverwritesAndDeletions() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void matchesUnpackedStoreUnderAppendsOverwritesAndDeletions(boolean includesLargeRecords) {
+        hasLargeRecords = includesLargeRecords;
         try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
             Store store = stores.getBaseStore();
             for (int round = 0; round < 30; round++) {
@@ -75,6 +79,28 @@ final class RecordPackTest {
         Scan scan = new Scan(encodeKey(0, 0), encodeKey(1, 0), isReversed, false);
         assertThat(listRecords(new UnpackingIterator(scan, packScan -> openIterator(model, packScan))))
                 .isEqualTo(isReversed ? expected.reversed() : expected);
+    }
+
+    @Test
+    void readsALargeRecordThatAnEarlierReleaseHasPacked() {
+        byte[] largeValue = new byte[1 << 20];
+        random.nextBytes(largeValue);
+        RecordPack pack = new RecordPack();
+        pack.addRecord(encodeKey(0, 1), new byte[60_000]);
+        pack.addRecord(encodeKey(0, 2), largeValue);
+        RecordPack.Entry storedEntry = pack.takeStoredEntry();
+        WriteSet writes = new WriteSet();
+        writes.put(Family.CHANGE_LOG, storedEntry.key(), storedEntry.value());
+        model.write(writes);
+        Scan scan = new Scan(encodeKey(0, 2), encodeKey(1, 0), false, false);
+
+        try (var records = new UnpackingIterator(scan, packScan -> openIterator(model, packScan))) {
+            assertThat(records.next()).isTrue();
+            assertThat(records.getValueLength()).isEqualTo(largeValue.length);
+            ByteReader prefix = records.borrowValuePrefix(100_000);
+            assertThat(prefix.readRaw(prefix.getRemaining())).isEqualTo(Arrays.copyOf(largeValue, 100_000));
+            assertThat(records.getValue()).isEqualTo(largeValue);
+        }
     }
 
     @Test
@@ -200,7 +226,7 @@ final class RecordPackTest {
     }
 
     private byte[] drawValue() {
-        byte[] value = new byte[random.nextInt(5000)];
+        byte[] value = new byte[random.nextInt(hasLargeRecords && random.nextInt(100) == 0 ? 500_000 : 5000)];
         random.nextBytes(value);
         return value;
     }

@@ -24,7 +24,6 @@ import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
-
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,8 @@ import org.junit.jupiter.api.Test;
 final class IndexCatchUpTest {
     private static final int ROW_COUNT = 30;
     private static final int ELEMENT_COUNT = 2000;
-    private static final Column LABELS = new Column(2, "labels", CollectionType.ofSet(ScalarType.INT), ColumnKind.REGULAR, false);
+    private static final Column LABELS =
+            new Column(2, "labels", CollectionType.ofSet(ScalarType.INT), ColumnKind.REGULAR, false);
     private static final Table TABLE = new Table(
             3,
             "fleet",
@@ -45,25 +45,38 @@ final class IndexCatchUpTest {
             List.of(LABELS),
             Map.of(),
             null);
-    private static final Table INDEX = new IndexDefinition("by_label", LABELS.id(), IndexDefinition.Target.VALUES, null, Map.of())
+    private static final Table INDEX = new IndexDefinition(
+                    "by_label", LABELS.id(), IndexDefinition.Target.VALUES, null, Map.of())
             .createView(4, TABLE, Schema.DEFAULT_MAX_STALENESS_MILLIS, 1);
 
     private final TestRange range = new TestRange();
 
     @Test
     void sendsTheDeletesOfOneEntryInBoundedChunks() {
-        range.apply(Command.encodeSetSchema(TestRange.NOW_MICROS, new RangeSchema(new Schema(2, List.of(), List.of(TABLE, INDEX), 100))));
+        range.apply(Command.encodeSetSchema(
+                TestRange.NOW_MICROS, new RangeSchema(new Schema(2, List.of(), List.of(TABLE, INDEX), 100))));
         IntStream.range(0, ROW_COUNT).forEach(stop -> applyWrite(List.of(assignLabels(stop, ELEMENT_COUNT))));
         FeedPosition position = FeedPosition.createExact(range.getAppliedIndex(), 0);
         range.viewStore.flush();
         var subscriberStore = range.viewStore.copy();
         applyWrite(IntStream.range(0, ROW_COUNT).mapToObj(TestRange::deleteRow).toList());
         applyWrite(List.of(assignLabels(0, 3)));
-        var reader = new CatchUpReader(TestRange.KEYSPACE, INDEX.id(), BitSet.valueOf(new long[] {1}), position, 1024, 8 << 20, new ChangeLogCache());
+        var reader = new CatchUpReader(
+                TestRange.KEYSPACE,
+                INDEX.id(),
+                BitSet.valueOf(new long[] {1}),
+                position,
+                1024,
+                8 << 20,
+                new ChangeLogCache());
 
         do {
-            var chunk = (CatchUpReader.Chunk) reader.readChunk(range.baseStore, new ViewFunction(TABLE, INDEX), List.of());
-            assertThat(chunk.mutations().stream().mapToLong(RowMutation::getByteCount).sum()).isLessThan(6 << 20);
+            var chunk =
+                    (CatchUpReader.Chunk) reader.readChunk(range.baseStore, new ViewFunction(TABLE, INDEX), List.of());
+            assertThat(chunk.mutations().stream()
+                            .mapToLong(RowMutation::getByteCount)
+                            .sum())
+                    .isLessThan(6 << 20);
             WriteSet writes = new WriteSet();
             chunk.mutations().forEach(mutation -> mutation.addTo(writes));
             subscriberStore.write(writes);
@@ -75,14 +88,19 @@ final class IndexCatchUpTest {
     }
 
     private static RowOperation assignLabels(int stop, int count) {
-        byte[] labels = Values.encodeElements(IntStream.range(0, count).mapToObj(Values::encodeInt).toList());
-        return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), false, List.of(new RowOperation.Assignment(LABELS.id(), labels)));
+        byte[] labels = Values.encodeElements(
+                IntStream.range(0, count).mapToObj(Values::encodeInt).toList());
+        return new RowOperation.Upsert(
+                List.of(Values.encodeInt(stop)), false, List.of(new RowOperation.Assignment(LABELS.id(), labels)));
     }
 
     private void applyWrite(List<RowOperation> operations) {
         long index = range.getAppliedIndex();
         var write = new PartitionWrite(TABLE.id(), 100, List.of(new byte[200]), operations, WriteTimestamp.NONE, true);
-        byte[] command = Command.encodeWrite(TestRange.NOW_MICROS + 1000 * index, new WriteId(3, index, 0), EncodedWrite.create(WriteKind.PLAIN, write));
+        byte[] command = Command.encodeWrite(
+                TestRange.NOW_MICROS + 1000 * index,
+                new WriteId(3, index, 0),
+                EncodedWrite.create(WriteKind.PLAIN, write));
         assertThat(range.apply(command).getFirst().failure()).isNull();
     }
 }
