@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  * What the coordinator of one shard takes from its shard.
  *
  * @param metadata returns the metadata that the shard's components have been told of
+ * @param lacksDiskSpace whether this node leaves its work to other replicas, because its disk is full
  * @param doViewsExceedCache whether this node's view replicas are larger than their cache
  * @param defersConnections whether new client connections should wait; thread-safe
  */
@@ -31,6 +32,7 @@ public record CoordinatorEnvironment(
         BooleanSupplier areAllPeersSilent,
         BooleanSupplier defersConnections,
         LongPredicate isSlowNode,
+        BooleanSupplier lacksDiskSpace,
         BooleanSupplier doViewsExceedCache,
         MaintenanceBudget maintenanceBudget,
         Counters counters,

@@ -179,6 +179,10 @@ final class ReplicaSelector {
 
     /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
     private boolean shouldAvoid(long nodeId) {
+        if (nodeId == environment.runtime().nodeId()
+                && environment.lacksDiskSpace().getAsBoolean()) {
+            return true;
+        }
         if (nodeId == environment.runtime().nodeId() && areLoopsSaturated.getAsBoolean()) {
             return environment.loads().getPhase(nodeId).isOutOfService();
         }

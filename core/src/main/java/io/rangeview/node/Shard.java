@@ -404,6 +404,7 @@ final class Shard {
                 health::areAllPeersSilent,
                 lifecycle::defersConnections,
                 this::shouldAvoid,
+                () -> diskAdmission.shouldAvoid(runtime.nodeId()),
                 viewStore::exceedsScanCache,
                 maintenanceBudget,
                 shared.counters(),

@@ -78,6 +78,20 @@ final class FullDiskTest {
         assertRecovery();
     }
 
+    /** Its own replica appends nothing, so it would hold each read until the attempt times out. */
+    @Test
+    void bypassedNodeSendsItsReadsToOtherReplicas() {
+        startCluster(3);
+        Machine full = cluster.getMachine(1);
+        setFreeBytes(List.of(full), FULL_BYTES);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 2, 10);
+
+        var read = cluster.startRead(full, Shipments.TABLE, 0, false);
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(read).isCompleted();
+    }
+
     @Test
     void fullNodesThatHoldAllReplicasOfARangeKeepItsViewsFresh() {
         startCluster(9);
