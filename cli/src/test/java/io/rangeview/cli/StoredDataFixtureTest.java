@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.transaction.PartId;
+import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.table.command.Command;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +35,7 @@ final class StoredDataFixtureTest {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5"})
     void latestWritesAreOnlyInTheLogs(String fixtureName) throws Exception {
         extractArchive(fixtureName);
 
@@ -53,6 +56,46 @@ final class StoredDataFixtureTest {
         List<BatchPosition> loggedBatches = new ArrayList<>();
         Set<BatchPosition> finishedBatches = new HashSet<>();
 
+        for (LoggedCommand logged : listLoggedCommands()) {
+            if (logged.command() instanceof Command.LogBatch) {
+                loggedBatches.add(new BatchPosition(logged.range(), logged.index()));
+            } else if (logged.command() instanceof Command.FinishBatch finish) {
+                finishedBatches.add(new BatchPosition(logged.range(), finish.batchIndex()));
+            }
+        }
+
+        assertThat(loggedBatches)
+                .anyMatch(batch -> Collections.frequency(loggedBatches, batch) > NODE_COUNT / 2
+                        && !finishedBatches.contains(batch));
+    }
+
+    @Test
+    void aMajorityHasPreparedAPartThatNoReplicaHasFinished() throws Exception {
+        extractArchive("format-5-interrupted");
+        List<PartId> preparedParts = new ArrayList<>();
+        Set<PartId> finishedParts = new HashSet<>();
+
+        for (LoggedCommand logged : listLoggedCommands()) {
+            if (logged.command() instanceof Command.Transaction step) {
+                switch (step.request()) {
+                    case TransactionRequest.Prepare prepare -> preparedParts.add(prepare.partId());
+                    case TransactionRequest.Commit commit -> finishedParts.add(commit.partId());
+                    case TransactionRequest.Abort abort -> finishedParts.add(abort.partId());
+                    default -> {}
+                }
+            }
+        }
+
+        assertThat(preparedParts)
+                .anyMatch(part ->
+                        Collections.frequency(preparedParts, part) > NODE_COUNT / 2 && !finishedParts.contains(part));
+    }
+
+    private record LoggedCommand(int range, long index, Command command) {}
+
+    /** Returns each command once for each node that has logged it. */
+    private List<LoggedCommand> listLoggedCommands() throws Exception {
+        List<LoggedCommand> commands = new ArrayList<>();
         for (int node = 1; node <= NODE_COUNT; node++) {
             try (var log =
                     SegmentedRaftLog.open(getDataDirectory(node).resolve("log"), RaftLogOptions.forStoreMemory(0))) {
@@ -60,22 +103,15 @@ final class StoredDataFixtureTest {
                     var group = log.getGroup(range);
                     for (Entry entry :
                             log.readEntries(range, group.baseIndex() + 1, group.lastIndex(), Integer.MAX_VALUE)) {
-                        Command command = entry.type() == EntryType.COMMAND
-                                ? Command.decode(entry.payload(), new SchemaCache())
-                                : null;
-                        if (command instanceof Command.LogBatch) {
-                            loggedBatches.add(new BatchPosition(range, entry.index()));
-                        } else if (command instanceof Command.FinishBatch finish) {
-                            finishedBatches.add(new BatchPosition(range, finish.batchIndex()));
+                        if (entry.type() == EntryType.COMMAND) {
+                            commands.add(new LoggedCommand(
+                                    range, entry.index(), Command.decode(entry.payload(), new SchemaCache())));
                         }
                     }
                 }
             }
         }
-
-        assertThat(loggedBatches)
-                .anyMatch(batch -> Collections.frequency(loggedBatches, batch) > NODE_COUNT / 2
-                        && !finishedBatches.contains(batch));
+        return commands;
     }
 
     private void extractArchive(String name) throws Exception {

@@ -20,13 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data directories that {@code scripts/record-stored-data} recorded with a released version. */
 class StoredDataIT {
-    private static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/stored-data");
+    static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/stored-data");
 
     /** A fixture has fixed addresses, so the test runs of one machine take turns. */
-    private static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
+    static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4"})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5"})
     void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -38,8 +38,12 @@ class StoredDataIT {
             assertRecordedRole(cluster);
 
             var client = cluster.createClient();
+            // The clusters of earlier formats finalize by themselves.
+            if (fixtureName.equals("format-5")) {
+                runAsAdmin(cluster, "upgrade", "--finalize").assertSuccess();
+            }
             cluster.waitUntil(
-                    "the cluster has finalized the upgrade by itself",
+                    "the upgrade is finalized",
                     () -> client.getUpgradeStatus().activeFeatureVersion() == FeatureVersions.SUPPORTED.latest());
 
             // The second start reads what the first one has migrated, and moves it to range stores.
@@ -65,7 +69,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5"})
     void restoresTheRecordedBackup(String fixtureName) throws Exception {
         String archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz").toString();
         try (var cluster = ProcessCluster.startCluster("stored-backup", 1, 2, ProcessCluster.REQUIRE_CREDENTIALS)) {
@@ -87,7 +91,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5"})
     void continuesTheRecordedBackup(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -107,7 +111,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5"})
     void finishesAnInterruptedDeleteAndInterruptedBatches(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + "-interrupted.tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
