@@ -257,7 +257,7 @@ final class ClientSession {
                 pacing,
                 request,
                 header.bodyLength(),
-                () -> lateResponseGuard.isOverdue(header),
+                lateResponseGuard.getWaitPolicy(header),
                 () -> planMemoryQueue.submitRequest(
                         request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no response is written once its id has arrived again, or while the driver may be about to reuse it. The protocol does
  * not carry the timeout, so the guard assumes the driver's default, and also the shortest one that it has recently seen expire.
  * From 80% of either, a response is held until that timeout is well over, and the client has stopped sending or has used
- * each of its free ids. A client that still waits then has a longer timeout, as cqlsh has.
+ * each of its free ids. A client that still waits then has a longer timeout, as cqlsh has. One that is idle and has used few ids gets it at once.
+ *
+ * <p>The driver can still time out with a timely response in its socket. So a request that may have received such a response is run in
+ * any case, which makes its acknowledgement early and not false.
  */
 final class LateResponseGuard {
     private static final long DEFAULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -58,18 +61,24 @@ final class LateResponseGuard {
      */
     private long minOffsetMicros = Long.MAX_VALUE;
 
-    /** The latest request with one stream id. */
-    private static final class Request {
+    /** One use of a stream id. */
+    private final class Request implements RequestPacer.WaitPolicy {
         final FrameHeader header;
         final long arrivalNanos;
 
-        /** The age at which the preceding request with this id was answered. */
-        final long precedingAgeNanos;
+        /**
+         * The time since the previous request with this id was sent, if that was answered, and otherwise 0. If it exceeds the client's
+         * timeout, the client may have been slow to read that answer, and taken it for this request's.
+         */
+        long reuseIntervalNanos;
+
+        /** That of the previous request, whose own answer can then reach this one in the same way. */
+        long previousReuseIntervalNanos;
 
         /** The driver timestamp that shows when it was sent, if there is one. */
         long timestampMicros;
 
-        long responseAgeNanos;
+        boolean isAnswered;
         boolean isFinished;
 
         @Nullable
@@ -82,11 +91,26 @@ final class LateResponseGuard {
 
         long rotationStartCount;
 
-        Request(FrameHeader header, long arrivalNanos, long precedingAgeNanos, long timestampMicros) {
+        /** Until this {@link #arrivalCount}, the client has many free ids that it takes before this one. */
+        long safeArrivalCount;
+
+        Request(FrameHeader header, long arrivalNanos, long timestampMicros) {
             this.header = header;
             this.arrivalNanos = arrivalNanos;
-            this.precedingAgeNanos = precedingAgeNanos;
             this.timestampMicros = timestampMicros;
+        }
+
+        @Override
+        public boolean isOverdue() {
+            long timeoutNanos = getObservedTimeoutNanos();
+            return timeoutNanos != 0 && getAgeNanos(this) >= timeoutNanos / 2;
+        }
+
+        @Override
+        public boolean mayBeAcknowledged() {
+            long timeoutNanos = getObservedTimeoutNanos();
+            return timeoutNanos != 0
+                    && Math.max(reuseIntervalNanos, previousReuseIntervalNanos) >= getLateAgeNanos(timeoutNanos);
         }
     }
 
@@ -111,13 +135,7 @@ final class LateResponseGuard {
         idleCheckCount = 0;
         streamIdCount = Math.max(streamIdCount, streamId + 1);
         Request request = requestsByStreamId.get(streamId);
-        if (request != null && !request.isFinished) {
-            long timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, getAgeNanos(request));
-            long earlierTimeoutNanos = getObservedTimeoutNanos();
-            if (earlierTimeoutNanos == 0 || timeoutNanos <= earlierTimeoutNanos) {
-                observedTimeoutNanos = timeoutNanos;
-                observationNanos = getTimeNanos();
-            }
+        if (request != null) {
             finishRequest(request);
         }
     }
@@ -129,39 +147,60 @@ final class LateResponseGuard {
         }
         long nowNanos = getTimeNanos();
         long sendMicros = QueryOptions.NO_TIMESTAMP;
+        boolean isRetry = timestampMicros != QueryOptions.NO_TIMESTAMP && timestampMicros < latestTimestampMicros;
         if (timestampMicros != QueryOptions.NO_TIMESTAMP) {
             // A generator that repeats its value is no clock.
             sendMicros = timestampMicros == latestTimestampMicros ? QueryOptions.NO_TIMESTAMP : timestampMicros;
-            latestTimestampMicros = timestampMicros;
+            latestTimestampMicros = Math.max(latestTimestampMicros, timestampMicros);
             long offsetMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos) - timestampMicros;
             minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
         } else if (latestRequest != null && nowNanos - latestRequest.arrivalNanos < CHECK_INTERVAL_NANOS) {
             // The requests of one burst share their delay.
             sendMicros = latestRequest.timestampMicros;
         }
-        Request precedingRequest = requestsByStreamId.get(header.streamId());
-        Request request = new Request(
-                header, nowNanos, precedingRequest == null ? 0 : precedingRequest.responseAgeNanos, sendMicros);
-        requestsByStreamId.put(header.streamId(), request);
+        Request request = new Request(header, nowNanos, sendMicros);
+        Request previousRequest = requestsByStreamId.put(header.streamId(), request);
+        // A retry was sent later than its timestamp shows.
+        if (previousRequest != null && (previousRequest.isAnswered || !isRetry)) {
+            recordReuse(previousRequest, request);
+        }
         arrivalCount++;
+        request.safeArrivalCount =
+                arrivalCount + INITIAL_STREAM_ID_COUNT / 2 - usage.getRequestCount() - heldRequests.size();
         if (timestampMicros != QueryOptions.NO_TIMESTAMP || sendMicros == QueryOptions.NO_TIMESTAMP) {
             latestRequest = request;
         }
     }
 
     /**
-     * Returns whether a request that has not started should be refused now, because its answer could not arrive within a
-     * timeout that this client has. A request that may have received its predecessor's response is never refused.
+     * Learns the client's timeout from an id that arrives again without an answer. A timestamp that precedes the answer is no such
+     * evidence, because cqlsh can wait for seconds between taking it and taking the id.
      */
-    boolean isOverdue(FrameHeader header) {
-        long timeoutNanos = isEnabled ? getObservedTimeoutNanos() : 0;
-        if (timeoutNanos == 0) {
-            return false;
+    private void recordReuse(Request previousRequest, Request request) {
+        long intervalNanos = getAgeNanos(previousRequest) - getAgeNanos(request);
+        if (previousRequest.isAnswered) {
+            request.reuseIntervalNanos = intervalNanos;
+            request.previousReuseIntervalNanos = previousRequest.reuseIntervalNanos;
+            return;
         }
-        Request request = findRequest(header);
-        return request == null
-                || (request.precedingAgeNanos < getLateAgeNanos(timeoutNanos)
-                        && getAgeNanos(request) >= timeoutNanos / 2);
+        // After a shorter interval, the answer to an earlier request may have freed the id.
+        long minTimeoutNanos = Math.max(
+                MIN_TIMEOUT_NANOS,
+                getLateAgeNanos(
+                        Math.max(previousRequest.reuseIntervalNanos, previousRequest.previousReuseIntervalNanos)));
+        long earlierTimeoutNanos = getObservedTimeoutNanos();
+        if (intervalNanos >= minTimeoutNanos
+                && (earlierTimeoutNanos == 0 || getLateAgeNanos(intervalNanos) <= earlierTimeoutNanos)) {
+            observedTimeoutNanos =
+                    earlierTimeoutNanos == 0 ? intervalNanos : Math.min(intervalNanos, earlierTimeoutNanos);
+            observationNanos = getTimeNanos();
+        }
+    }
+
+    /** Returns how the pacer must treat the request that was just added. */
+    RequestPacer.WaitPolicy getWaitPolicy(FrameHeader header) {
+        Request request = isEnabled ? findRequest(header) : null;
+        return request == null ? RequestPacer.WaitPolicy.DEFAULT : request;
     }
 
     /** Returns whether {@link #submitResponse} would now hold the response. */
@@ -222,7 +261,8 @@ final class LateResponseGuard {
     private boolean mayRelease(Request request) {
         long ageNanos = getAgeNanos(request);
         long timeoutNanos = findNearTimeoutNanos(ageNanos);
-        if (timeoutNanos == 0) {
+        boolean isIdle = idleCheckCount > REQUIRED_IDLE_CHECK_COUNT;
+        if (timeoutNanos == 0 || (isIdle && arrivalCount < request.safeArrivalCount)) {
             return true;
         }
         long minAgeNanos = timeoutNanos + TIMER_DELAY_NANOS;
@@ -234,7 +274,7 @@ final class LateResponseGuard {
         }
         boolean hasUsedAllFreeIds = request.rotationTimeoutNanos == timeoutNanos
                 && arrivalCount - request.rotationStartCount >= streamIdCount;
-        return ageNanos >= minAgeNanos && (hasUsedAllFreeIds || idleCheckCount > REQUIRED_IDLE_CHECK_COUNT);
+        return ageNanos >= minAgeNanos && (hasUsedAllFreeIds || isIdle);
     }
 
     /** Returns the longest assumed timeout that a request of this age has almost or fully reached, or 0. */
@@ -273,7 +313,7 @@ final class LateResponseGuard {
     }
 
     private void writeResponse(Request request, Runnable writer) {
-        request.responseAgeNanos = getAgeNanos(request);
+        request.isAnswered = true;
         finishRequest(request);
         writer.run();
     }

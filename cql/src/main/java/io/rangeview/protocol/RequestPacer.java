@@ -14,7 +14,6 @@ import io.rangeview.query.api.QueryResult;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +54,28 @@ final class RequestPacer {
 
     private boolean isCheckScheduled;
 
+    /** What the client's observed timeout means for a waiting request. */
+    interface WaitPolicy {
+        WaitPolicy DEFAULT = new WaitPolicy() {};
+
+        /** Returns whether its response could no longer arrive in time. */
+        default boolean isOverdue() {
+            return false;
+        }
+
+        /** Returns whether its client may believe that it has succeeded, so that it must run. */
+        default boolean mayBeAcknowledged() {
+            return false;
+        }
+    }
+
     /** @param weight one for each statement, and more for large values */
     private record WaitingRequest(
             Pacing pacing,
             int weight,
             int byteCount,
             long deadlineNanos,
-            BooleanSupplier isOverdue,
+            WaitPolicy policy,
             Supplier<CompletableFuture<?>> starter,
             CompletableFuture<CompletableFuture<?>> outcome) {}
 
@@ -83,17 +97,9 @@ final class RequestPacer {
         this.dutyCycle = new DutyCycle(channel.eventLoop(), activity, this::startWaitingRequests);
     }
 
-    /**
-     * Calls {@code starter}, which must not throw, now or later, and returns its outcome or a refusal.
-     *
-     * @param isOverdue whether the client has shown a timeout that ends the request's wait before its deadline
-     */
+    /** Calls {@code starter}, which must not throw, now or later, and returns its outcome or a refusal. */
     CompletableFuture<?> submitRequest(
-            Pacing pacing,
-            Message request,
-            int bodyLength,
-            BooleanSupplier isOverdue,
-            Supplier<CompletableFuture<?>> starter) {
+            Pacing pacing, Message request, int bodyLength, WaitPolicy policy, Supplier<CompletableFuture<?>> starter) {
         if (pacing == Pacing.EXEMPT) {
             return starter.get();
         }
@@ -118,7 +124,7 @@ final class RequestPacer {
                 weight,
                 byteCount,
                 getTimeNanos() + pacing.getMaxWaitNanos(),
-                isOverdue,
+                policy,
                 starter,
                 new CompletableFuture<>());
         boolean exceedsMemory = !memory.hasRoomFor(byteCount);
@@ -181,17 +187,18 @@ final class RequestPacer {
     private void startWaitingRequests() {
         while (!waitingRequests.isEmpty()) {
             WaitingRequest request = waitingRequests.getFirst();
-            if (!channel.isActive()) {
+            boolean mustRun = request.policy().mayBeAcknowledged();
+            if (!mustRun && !channel.isActive()) {
                 // The driver may have resent the request to another node.
                 releaseFirstRequest("the connection is closed");
-            } else if (request.isOverdue().getAsBoolean()) {
+            } else if (!mustRun && request.policy().isOverdue()) {
                 releaseFirstRequest(
                         "the request has waited for half of the client's timeout; send fewer requests at once");
             } else if (hasRoom(request.pacing())) {
                 releaseFirstRequest(null);
             } else if (getTimeNanos() - request.deadlineNanos() < 0) {
                 break;
-            } else if (request.pacing() == Pacing.LOW_PRIORITY) {
+            } else if (!mustRun && request.pacing() == Pacing.LOW_PRIORITY) {
                 releaseFirstRequest("the role has a low priority, and the request has waited for "
                         + TimeUnit.NANOSECONDS.toSeconds(request.pacing().getMaxWaitNanos())
                         + " s; send fewer requests at once");

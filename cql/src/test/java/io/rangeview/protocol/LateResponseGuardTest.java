@@ -55,13 +55,25 @@ final class LateResponseGuardTest {
 
     @Test
     void answersAClientWithALongerTimeoutOnceTheDefaultOneIsOver() {
-        FrameHeader request = sendRequest(1, 0);
-        advanceMillis(8_000);
+        FrameHeader request = sendRequest(0, 0);
+        sendAnsweredRequests(200);
+        advanceMillis(6_000);
         answerRequest(request, "late");
 
         advanceMillis(3_900);
         assertThat(writtenResponses).isEmpty();
         advanceMillis(100);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void answersAnIdleClientWithManyFreeIdsBeforeItsTimeout() {
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(8_500);
+        answerRequest(request, "late");
+
+        advanceMillis(300);
+
         assertThat(writtenResponses).containsExactly("late");
     }
 
@@ -125,9 +137,9 @@ final class LateResponseGuardTest {
         advanceMillis(2_000);
         FrameHeader request = sendRequest(1, 0);
 
-        assertThat(guard.isOverdue(request)).isFalse();
-        advanceMillis(1_000);
-        assertThat(guard.isOverdue(request)).isTrue();
+        assertThat(guard.getWaitPolicy(request).isOverdue()).isFalse();
+        advanceMillis(1_100);
+        assertThat(guard.getWaitPolicy(request).isOverdue()).isTrue();
         assertThat(guard.isLate(request)).isFalse();
         advanceMillis(600);
         assertThat(guard.isLate(request)).isTrue();
@@ -137,17 +149,34 @@ final class LateResponseGuardTest {
     }
 
     @Test
+    void learnsNoTimeoutFromARequestThatWaitedForItsId() {
+        advanceMillis(5_000);
+        answerRequest(sendRequest(1, 4_000), "first");
+        advanceMillis(3_000);
+
+        FrameHeader request = sendRequest(1, 4_000);
+
+        assertThat(guard.isLate(request)).isFalse();
+        assertThat(guard.getWaitPolicy(request).isOverdue()).isFalse();
+    }
+
+    @Test
     void runsARequestThatMayHaveReceivedItsPredecessorsResponse() {
         FrameHeader predecessor = sendRequest(1, 0);
         sendRequest(2, 0);
-        advanceMillis(2_000);
-        answerRequest(predecessor, "in transit at the timeout");
-        FrameHeader request = sendRequest(1, 0);
-        sendRequest(2, 0);
+        advanceMillis(1_000);
+        answerRequest(predecessor, "unread at the timeout");
+        advanceMillis(1_000);
+        var policy = guard.getWaitPolicy(sendRequest(1, 0));
+        var otherPolicy = guard.getWaitPolicy(sendRequest(2, 0));
 
-        advanceMillis(1_500);
+        advanceMillis(100);
+        FrameHeader successor = sendRequest(1, 0);
+        advanceMillis(1_000);
 
-        assertThat(guard.isOverdue(request)).isFalse();
+        assertThat(policy.mayBeAcknowledged()).isTrue();
+        assertThat(otherPolicy.mayBeAcknowledged()).isFalse();
+        assertThat(guard.isLate(successor)).as("late by a timeout of 100 ms").isFalse();
     }
 
     @Test

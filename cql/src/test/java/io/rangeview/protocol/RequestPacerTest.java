@@ -27,6 +27,18 @@ final class RequestPacerTest {
     private final List<Integer> startedIndexes = new ArrayList<>();
     private boolean isReadingSuspended;
     private boolean isOverdue;
+    private boolean mayBeAcknowledged;
+    private final RequestPacer.WaitPolicy policy = new RequestPacer.WaitPolicy() {
+        @Override
+        public boolean isOverdue() {
+            return isOverdue;
+        }
+
+        @Override
+        public boolean mayBeAcknowledged() {
+            return mayBeAcknowledged;
+        }
+    };
     private final RequestPacer pacer = new RequestPacer(
             channel, new FakeDatabase(null).createNodeView(1), activity, memory, isFull -> isReadingSuspended = isFull);
 
@@ -103,6 +115,18 @@ final class RequestPacerTest {
     }
 
     @Test
+    void runsARequestThatMayBeAcknowledgedAlsoAfterAClose() {
+        submitRequests(Pacing.LONG_WAIT, WINDOW_SIZE + 1);
+
+        isOverdue = true;
+        mayBeAcknowledged = true;
+        channel.close();
+        finishRunningRequests();
+
+        assertThat(startedIndexes).hasSize(WINDOW_SIZE + 1);
+    }
+
+    @Test
     void suspendsReadingBeforeTheMemoryIsFull() {
         submitRequests(Pacing.LONG_WAIT, WINDOW_SIZE + QUEUE_CAPACITY / 2 + 1);
         assertThat(isReadingSuspended).isTrue();
@@ -160,7 +184,7 @@ final class RequestPacerTest {
     private void submitRequests(Pacing pacing, int count) {
         for (int number = 0; number < count; number++) {
             int index = outcomes.size();
-            outcomes.add(pacer.submitRequest(pacing, Options.INSTANCE, 0, () -> isOverdue, () -> {
+            outcomes.add(pacer.submitRequest(pacing, Options.INSTANCE, 0, policy, () -> {
                 startedIndexes.add(index);
                 executions.add(new CompletableFuture<>());
                 return executions.getLast();

@@ -3,10 +3,12 @@ package io.rangeview.protocol;
 import static io.rangeview.protocol.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.Supported;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,14 +17,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReusedStreamIdTest {
+    private static final Startup PYTHON_STARTUP =
+            new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver", "DRIVER_VERSION", "3.25.0"));
+
     @Test
     void doesNotAcknowledgeAWriteWithTheResponseToOneThatTimedOut() throws IOException {
         var firstWrite = new CompletableFuture<Void>();
         var secondWrite = new CompletableFuture<Void>();
         try (var cluster = new TestCluster(1);
                 var client = new RawClient(cluster.getAddress(1))) {
-            client.exchangeMessage(
-                    new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver", "DRIVER_VERSION", "3.25.0")));
+            client.exchangeMessage(PYTHON_STARTUP);
             cluster.database.writeHandler = _ -> cluster.database.writes.size() <= 1 ? firstWrite : secondWrite;
             for (int id = 1; id <= 2; id++) {
                 client.sendRequest(7, new Query("INSERT INTO shop.items (id, position) VALUES (" + id + ", 1)"));
@@ -40,6 +44,29 @@ final class ReusedStreamIdTest {
             assertThat(client.readFrame().streamId).isEqualTo(7);
         } finally {
             secondWrite.complete(null);
+        }
+    }
+
+    /** The node cannot tell this from a client that has read the first response. */
+    @Test
+    @ExpectedFailure(message = "[the next response]")
+    void doesNotAcknowledgeAWriteWithAResponseThatWasUnreadAtItsTimeout() throws IOException {
+        var secondWrite = new CompletableFuture<Void>();
+        try (var cluster = new TestCluster(1);
+                var client = new RawClient(cluster.getAddress(1))) {
+            client.exchangeMessage(PYTHON_STARTUP);
+            client.sendRequest(7, new Query("INSERT INTO shop.items (id, position) VALUES (1, 1)"));
+            waitUntil(
+                    "the first write ends",
+                    () -> cluster.database.writes.size() == 1
+                            && cluster.getServer(1).getInFlightRequestCount() == 0);
+            cluster.database.writeHandler = _ -> secondWrite;
+
+            client.sendRequest(7, new Query("INSERT INTO shop.items (id, position) VALUES (2, 1)"));
+
+            Message response = client.exchangeMessage(Options.INSTANCE);
+            secondWrite.complete(null);
+            assertThat(response).as("the next response").isInstanceOf(Supported.class);
         }
     }
 
