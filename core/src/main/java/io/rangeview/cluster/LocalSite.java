@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Tells in constant time which members are in one node's site. A node that is no member counts as local. Thread-safe. */
+/** Tells which members are in one node's site. A node that is no member counts as local. Thread-safe. */
 public final class LocalSite {
     private final long localNodeId;
     private final Supplier<ClusterMetadata> metadata;
@@ -20,6 +20,12 @@ public final class LocalSite {
 
     public boolean containsNode(long nodeId) {
         return findRemoteSite(nodeId) == null;
+    }
+
+    /** Returns whether both this node and {@code nodeId} are members. */
+    public boolean isSiteKnown(long nodeId) {
+        ClusterMetadata current = metadata.get();
+        return current.findMember(localNodeId) != null && current.findMember(nodeId) != null;
     }
 
     /** Returns the site of {@code nodeId}, or null if that is this site. */

@@ -32,7 +32,10 @@ public final class SiteDistances {
     }
 
     void recordRoundTrip(long nodeId, long roundTripNanos, long nowNanos) {
-        getRoundTrip(nodeId).addSample(roundTripNanos, nowNanos);
+        // An unknown node counts as local, and a site of one node would keep that sample for good.
+        if (localSite.isSiteKnown(nodeId)) {
+            getRoundTrip(nodeId).addSample(roundTripNanos, nowNanos);
+        }
     }
 
     private RecentMinimum getRoundTrip(long nodeId) {

@@ -24,6 +24,14 @@ class SiteDistancesTest {
     }
 
     @Test
+    void takesNoRoundTripToAnUnknownNodeForALocalOne() {
+        distances.recordRoundTrip(6, 20, 0);
+        distances.recordRoundTrip(3, 20, 0);
+
+        assertThat(distances.getDistanceNanos(3)).isEqualTo(20);
+    }
+
+    @Test
     void followsALongerRouteAfterTwoWindows() {
         distances.recordRoundTrip(3, 10, 0);
         distances.recordRoundTrip(3, 30, WINDOW_NANOS);

@@ -124,6 +124,9 @@ final class SourceConfiguration extends AbstractConfig {
                                         .map(host -> host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT)
                                         .toList())
                         .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                        .withInt(DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_MAX_NODES_PER_REMOTE_DC, 2)
+                        .withBoolean(
+                                DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_ALLOW_FOR_LOCAL_CONSISTENCY_LEVELS, true)
                         .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, REQUEST_TIMEOUT)
                         .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, Duration.ofSeconds(2))
                         .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)

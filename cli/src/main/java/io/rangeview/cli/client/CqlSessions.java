@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import com.datastax.oss.driver.api.core.ssl.SslEngineFactory;
@@ -27,19 +28,31 @@ public final class CqlSessions {
             @Nullable ClientCredentials credentials,
             Duration requestTimeout,
             @Nullable String applicationName) {
-        return createBuilder(contactPoints, credentials, /* verifiesAddress= */ true, requestTimeout, applicationName)
+        return createBuilder(
+                        contactPoints,
+                        credentials,
+                        /* verifiesAddress= */ true,
+                        /* usesOtherSites= */ false,
+                        requestTimeout,
+                        applicationName)
                 .build();
     }
 
+    /** With {@code usesOtherSites}, requests go to other sites while no node of the contact points' site answers. */
     public static CqlSessionBuilder createBuilder(
             List<InetSocketAddress> contactPoints,
             @Nullable ClientCredentials credentials,
             boolean verifiesAddress,
+            boolean usesOtherSites,
             Duration requestTimeout,
             @Nullable String applicationName) {
         DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
                 .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withInt(DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_MAX_NODES_PER_REMOTE_DC, usesOtherSites ? 2 : 0)
+                .withBoolean(
+                        DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_ALLOW_FOR_LOCAL_CONSISTENCY_LEVELS,
+                        usesOtherSites)
                 .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, requestTimeout)
                 .withDuration(DefaultDriverOption.CONNECTION_CONNECT_TIMEOUT, CONNECT_TIMEOUT)
@@ -62,6 +75,16 @@ public final class CqlSessions {
                     .withAuthCredentials(credentials.userName(), credentials.password());
         }
         return builder;
+    }
+
+    /** Every site of Rangeview gives the same answers. Another data centre of Cassandra can lack writes. */
+    public static boolean canUseOtherSites(CqlSession session) {
+        return session.getMetadata().getNodes().values().stream()
+                                .map(Node::getDatacenter)
+                                .distinct()
+                                .count()
+                        > 1
+                && isRangeview(session);
     }
 
     /** Returns false for any other CQL server. */

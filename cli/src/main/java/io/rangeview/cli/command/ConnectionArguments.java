@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -76,17 +77,26 @@ public class ConnectionArguments extends LoginArguments {
         ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
         String plainUserName = isTlsDisabled ? userName : null;
         String plainPassword = plainUserName == null ? "" : readPassword();
-        return () -> {
+        Function<Boolean, CqlSession> factory = usesOtherSites -> {
             // For this application name the server sends the cause of a refusal in a form that the driver keeps.
             CqlSessionBuilder builder = CqlSessions.createBuilder(
                     List.of(address),
                     credentials,
                     !isAddressUnverified,
+                    usesOtherSites,
                     requestTimeout,
                     CqlServer.SHELL_APPLICATION_NAME);
             return buildSession(
                     plainUserName == null ? builder : builder.withAuthCredentials(plainUserName, plainPassword),
                     address);
+        };
+        return () -> {
+            CqlSession localSession = factory.apply(false);
+            if (!CqlSessions.canUseOtherSites(localSession)) {
+                return localSession;
+            }
+            localSession.close();
+            return factory.apply(true);
         };
     }
 

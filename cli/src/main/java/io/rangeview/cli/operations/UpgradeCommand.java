@@ -4,9 +4,12 @@ import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.admin.UpgradeStatus.NodeRelease;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.console.TextTable;
+import io.rangeview.codec.FeatureVersions;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,12 +42,28 @@ public final class UpgradeCommand extends BaseCommand {
                 ? client.waitUntilFeatureVersionIsActive(
                         client.connectToLiveNode().finalizeUpgrade().targetFeatureVersion())
                 : client.getUpgradeStatus();
+        if (isFinalizationRequested) {
+            checkFinalization(status);
+        }
         if (isJson) {
             printJson(status);
         } else {
             printStatus(status);
         }
         return ExitCode.OK;
+    }
+
+    /** Nodes of an earlier release report no upgrade while all upgraded nodes are down. */
+    static void checkFinalization(UpgradeStatus status) {
+        List<String> downAddresses = status.nodes().stream()
+                .filter(node -> !node.live())
+                .map(NodeRelease::address)
+                .toList();
+        if (status.activeFeatureVersion() < FeatureVersions.SUPPORTED.latest() && !downAddresses.isEmpty()) {
+            throw new CommandException("feature version " + FeatureVersions.SUPPORTED.latest()
+                    + " is not active, and cannot be finalized while these nodes are down: "
+                    + String.join(", ", downAddresses));
+        }
     }
 
     private void printStatus(UpgradeStatus status) {

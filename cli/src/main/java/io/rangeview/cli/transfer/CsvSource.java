@@ -5,6 +5,7 @@ import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.cli.console.InputText;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
+import io.rangeview.cli.transfer.RowSource.UnparsedRow;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.NumberFinder;
 import io.rangeview.cli.value.ValueParser;
@@ -229,6 +230,8 @@ final class CsvSource implements RowSource {
             row.setValue(columnIndex, null);
         } else if (dialect.isPadded() && !field.isQuoted() && text.startsWith("\"")) {
             row.reject("a space precedes a quote, and the first header has no such spaces; import each file by itself");
+        } else if (fieldIndex == 0 && !field.isQuoted() && text.startsWith(RepeatedHeaderDetector.BYTE_ORDER_MARK)) {
+            row.reject("it starts with the byte order mark of a further file; import each file by itself");
         } else if (InputText.hasInvalidBytes(text)) {
             row.reject(InputText.INVALID_BYTES_MESSAGE);
         } else {

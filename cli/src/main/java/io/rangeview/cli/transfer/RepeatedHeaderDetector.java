@@ -11,7 +11,7 @@ import java.util.Set;
 /** Finds the headers of further CSV files that were concatenated to the first. */
 final class RepeatedHeaderDetector {
     private static final int MAX_NAME_LENGTH = 1024;
-    private static final String BYTE_ORDER_MARK = "\ufeff";
+    static final String BYTE_ORDER_MARK = "\ufeff";
 
     private final CsvHeader header;
     private final List<String> headerNames;

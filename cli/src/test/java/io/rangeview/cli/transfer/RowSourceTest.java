@@ -360,6 +360,28 @@ class RowSourceTest {
         return output;
     }
 
+    @Test
+    void rejectsARowAfterTheByteOrderMarkOfAConcatenatedFile() throws IOException {
+        var options = new InputOptions(
+                FileFormat.CSV,
+                UTF_8,
+                null,
+                List.of("driver_name", "id"),
+                null,
+                false,
+                false,
+                null,
+                null,
+                false,
+                Notation.DEFAULT);
+
+        List<String> rows =
+                readRows("\ufeffana,1\n\ufeffbo,2\n\ufeff\"cy\",3\n\"\ufeffdi\",4\n".getBytes(UTF_8), options);
+
+        assertThat(rows).hasSize(4).startsWith("1|<ana>|unset").endsWith("4|<\ufeffdi>|unset");
+        assertThat(rows.subList(1, 3)).allMatch(row -> row.contains("byte order mark"));
+    }
+
     private static InputOptions createOptions(FileFormat format) {
         return new InputOptions(
                 format, UTF_8, null, List.of(), null, false, false, null, null, false, Notation.DEFAULT);

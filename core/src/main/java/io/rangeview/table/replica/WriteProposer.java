@@ -157,7 +157,7 @@ public final class WriteProposer {
             pendingWrites.put(key, earlierAttempt.addCallback(callback));
             return;
         }
-        Reply refusal = findRefusal(write.schemaVersion());
+        Reply refusal = findRefusal(write.kind(), write.schemaVersion());
         if (refusal == null && write.kind().isRefusable()) {
             refusal = findDiskRefusal(write);
         }
@@ -419,7 +419,7 @@ public final class WriteProposer {
         return !replica.isClosed() && replica.getRaftGroup().isLeader() && isClockSynchronized();
     }
 
-    private @Nullable Reply findRefusal(long schemaVersion) {
+    private @Nullable Reply findRefusal(WriteKind kind, long schemaVersion) {
         RaftGroup group = replica.getRaftGroup();
         if (!group.isLeader()) {
             return createRetry(RequestException.Kind.UNAVAILABLE, "it has no reachable leader");
@@ -427,7 +427,8 @@ public final class WriteProposer {
         if (!isClockSynchronized()) {
             return createRetry(RequestException.Kind.UNAVAILABLE, "its leader " + ClusterClock.UNSYNCHRONIZED_CAUSE);
         }
-        if (group.getMembership().voters().size() == 1
+        if (kind.isRefusable()
+                && group.getMembership().voters().size() == 1
                 && !environment.metadataSupplier().get().acceptsSingleCopy()) {
             return createRetry(
                     RequestException.Kind.UNAVAILABLE,
