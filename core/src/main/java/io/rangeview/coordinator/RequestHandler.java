@@ -49,7 +49,10 @@ final class RequestHandler {
         this.environment = environment;
         this.baseReader = new BaseReader(
                 environment.runtime().loop(), readThrottle, viewReader.getRetainedSnapshots(), environment.metadata());
-        this.changeReader = new ChangeReader(readThrottle, environment.counters());
+        this.changeReader = new ChangeReader(
+                readThrottle,
+                environment.counters(),
+                () -> environment.metadata().get().features().activeVersion());
         this.replicas = replicas;
         this.viewReader = viewReader;
         this.referenceHandler = new ReferenceHandler(readThrottle, replacedValues);

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator.read;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
@@ -16,6 +17,7 @@ import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.stream.ChangePageReader;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Answers the reads of change streams on one shard's base replicas. A result ends at an index at which the delta chain has matched
  * another replica's. The chain covers the old and the new row of every change, so no image of a drifted replica is served.
  */
-public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
+public record ChangeReader(ReadThrottle readThrottle, Counters counters, IntSupplier featureVersion) {
     public void readChanges(BaseReplica replica, ChangeRequest request, long deadlineNanos, Consumer<Reply> callback) {
         if (replica.getDamagedTables().containsTable(request.tableId())) {
             callback.accept(Reply.createUnavailable(replica.describeDamage()));
@@ -84,9 +86,11 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
             long deadlineNanos,
             Consumer<Reply> callback) {
         ReadThrottle.Read read = readThrottle.createScanRead(deadlineNanos, callback);
+        boolean namesLastChange = featureVersion.getAsInt() >= FeatureVersions.CORRECTED_APPLY;
         Supplier<Optional<ReadResult>> task = () -> {
             try (StoreSnapshot snapshot = replica.getStore().openSnapshot()) {
-                var reader = new ChangePageReader(snapshot, replica.getKeyspace(), replica.getEpoch(), table, request);
+                var reader = new ChangePageReader(snapshot, replica.getKeyspace(), replica.getEpoch(), table, request)
+                        .setNamesLastChange(namesLastChange);
                 Optional<ReadResult> page = replica.getLargeEntryPermits()
                         .runTask(permitAcquirer -> reader.readPage(lastIndex, byteCount -> {
                             read.reserveResultBytes(byteCount);
@@ -122,7 +126,7 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters) {
                 : new Reply.Retry(
                         createExpiry(
                                 replica,
-                                "later changes were deleted after cdc_retention_seconds, or for lack of space"),
+                                "later changes were deleted after cdc_retention_seconds, or for lack of space; or an earlier copy has replaced the cluster"),
                         ShardRuntime.NO_NODE);
     }
 

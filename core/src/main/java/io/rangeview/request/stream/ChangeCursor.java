@@ -15,9 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param clusterHash tells the cursors of different clusters apart
  * @param epoch of the range. A recovery starts another, in which the same index can have other changes
  * @param index with {@code ordinal}, the position of the last change that was read; or {@link #EARLIEST_INDEX} or {@link #LATEST_INDEX}
+ * @param changeMicros the time of that change, or 0. After an earlier copy has replaced the cluster, the position can have another change or none
  */
 public record ChangeCursor(
-        int clusterHash, int streamId, long firstToken, long lastToken, int epoch, long index, int ordinal)
+        int clusterHash,
+        int streamId,
+        long firstToken,
+        long lastToken,
+        int epoch,
+        long index,
+        int ordinal,
+        long changeMicros)
         implements Encodable {
     /** Stands for the point before the oldest retained change. */
     public static final long EARLIEST_INDEX = -1;
@@ -30,8 +38,12 @@ public record ChangeCursor(
 
     private static final int TEXT_FORMAT_VERSION = 1;
 
-    public ChangeCursor withPosition(int newEpoch, long newIndex, int newOrdinal) {
-        return new ChangeCursor(clusterHash, streamId, firstToken, lastToken, newEpoch, newIndex, newOrdinal);
+    /** Added to the encoded ordinal if {@code changeMicros} follows, which needs feature version 7. */
+    private static final long TIME_FLAG = 1L << 31;
+
+    public ChangeCursor withPosition(int newEpoch, long newIndex, int newOrdinal, long newChangeMicros) {
+        return new ChangeCursor(
+                clusterHash, streamId, firstToken, lastToken, newEpoch, newIndex, newOrdinal, newChangeMicros);
     }
 
     public boolean hasPosition() {
@@ -67,17 +79,34 @@ public record ChangeCursor(
                 .writeVarLong(streamId)
                 .writeLong(firstToken)
                 .writeLong(lastToken);
-        writer.writeVarLong(epoch).writeVarLong(index).writeVarLong(ordinal);
+        writer.writeVarLong(epoch).writeVarLong(index);
+        if (changeMicros == 0) {
+            writer.writeVarLong(ordinal);
+        } else {
+            writer.writeVarLong(ordinal + TIME_FLAG).writeVarLong(changeMicros);
+        }
     }
 
     public static ChangeCursor readFrom(ByteReader reader) {
+        int clusterHash = reader.readInt();
+        int streamId = reader.readVarInt();
+        long firstToken = reader.readLong();
+        long lastToken = reader.readLong();
+        int epoch = reader.readVarInt();
+        long index = reader.readVarLong();
+        long flaggedOrdinal = reader.readVarLong();
+        if (flaggedOrdinal < 0 || flaggedOrdinal >= 2 * TIME_FLAG) {
+            throw new DecodingException("a cursor has the ordinal " + flaggedOrdinal);
+        }
+        long changeMicros = flaggedOrdinal < TIME_FLAG ? 0 : reader.readVarLong();
         return new ChangeCursor(
-                reader.readInt(),
-                reader.readVarInt(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readVarInt());
+                clusterHash,
+                streamId,
+                firstToken,
+                lastToken,
+                epoch,
+                index,
+                (int) (flaggedOrdinal % TIME_FLAG),
+                changeMicros);
     }
 }

@@ -7,9 +7,11 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
+import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one image log of a range from a store or snapshot. Every method blocks on the disk. */
@@ -41,6 +43,34 @@ public record ImageLog(StoreReader store, RangeKeyspace keyspace, int logId) {
         try (StoreIterator records = openIterator(ImagePosition.MIN, true)) {
             return records.next() ? readEnd(records) : null;
         }
+    }
+
+    /** Returns the position of the last image up to the entry at {@code lastIndex}, or of the log's start. Returns null if a later one is trimmed or lost. */
+    public @Nullable ImagePosition findLastPosition(long lastIndex) {
+        ImagePosition limit = ImagePosition.afterEntry(lastIndex);
+        ImagePosition[] lastPosition = new ImagePosition[1];
+        try (StoreIterator records = openIterator(limit, false)) {
+            if (!records.next()) {
+                Boundary end = findEnd();
+                return end == null ? null : end.position();
+            }
+            lastPosition[0] = readHeader(records).previousPosition();
+        }
+        visitImageHeads(lastPosition[0], lastIndex, image -> {
+            lastPosition[0] = image.position();
+            return true;
+        });
+        return lastPosition[0].isAfter(limit) ? null : lastPosition[0];
+    }
+
+    /** Returns the time of the image at {@code position}; 0 if the log has none there; or nothing if that part is trimmed or lost. */
+    public OptionalLong findImageMicros(ImagePosition position) {
+        MutableLong timeMicros = new MutableLong();
+        boolean isRetained = visitImageHeads(position.getPredecessor(), position.index(), image -> {
+            timeMicros.set(image.position().equals(position) ? image.timeMicros() : 0);
+            return false;
+        });
+        return isRetained ? OptionalLong.of(timeMicros.get()) : OptionalLong.empty();
     }
 
     /** Returns the size of the retained images. */

@@ -24,7 +24,7 @@ public final class ImageLogGaps {
     /** Returns whether {@code log} lacks an image after its start. It reads the whole log. */
     public static boolean hasGap(ImageLog log) {
         ImageLog.Boundary start = log.findStart();
-        return start == null || !log.visitImages(start.position(), Long.MAX_VALUE, _ -> true);
+        return start == null || !log.visitImageHeads(start.position(), Long.MAX_VALUE, _ -> true);
     }
 
     /** Notes a copied record. They may come in any order. */

@@ -43,6 +43,7 @@ public final class ChangePageReader {
     private final ValueLoader loader;
     private final BitSet selectedColumnIds = new BitSet();
     private final List<Change> changes = new ArrayList<>();
+    private boolean namesLastChange = true;
     private long imageBytes;
     private long resultBytes;
     private int maxRecordBytes;
@@ -65,8 +66,14 @@ public final class ChangePageReader {
         keyColumns.forEach(column -> selectedColumnIds.set(column.id()));
     }
 
+    /** Sets whether a cursor has the position and the time of the last change before it, which needs feature version 7. Returns this reader. */
+    public ChangePageReader setNamesLastChange(boolean isNamed) {
+        namesLastChange = isNamed;
+        return this;
+    }
+
     /**
-     * Returns the changes up to the entry at {@code lastIndex}, or none if this replica no longer has the first of them. Call it once.
+     * Returns the changes up to the entry at {@code lastIndex}, or none if this replica no longer has the first of them, or the cursor is of another history. Call it once.
      *
      * @param memoryReserver gets the size of the result and of the largest record, before a record or a large value is loaded
      */
@@ -79,6 +86,7 @@ public final class ChangePageReader {
         ImagePosition endPosition = ImagePosition.afterEntry(lastIndex);
         ImagePosition startPosition = findStartPosition(endPosition);
         if (startPosition == null
+                || isOfOtherHistory(startPosition)
                 || (endPosition.isAfter(startPosition)
                         && !log.visitImages(startPosition, lastIndex, recordFilter, this::addChange))) {
             return Optional.empty();
@@ -101,17 +109,16 @@ public final class ChangePageReader {
             return Optional.of(new ReadResult(changes.size(), rows.finishArray(), null, List.of()));
         }
         return Optional.of(finishResult(
-                new ChangeHeader(ChangeOperation.END, createCursor(endPosition), 0, 0, table.id()),
+                new ChangeHeader(ChangeOperation.END, createEndCursor(lastIndex), 0, 0, table.id()),
                 changes.size(),
                 rows));
     }
 
     /** The earliest cursor does not name the oldest change, which may be trimmed before a consumer of many ranges reads it. */
     private ReadResult createStartResult(long lastIndex) {
-        ChangeCursor cursor = createCursor(
-                request.cursor().index() == ChangeCursor.EARLIEST_INDEX
-                        ? new ImagePosition(lastIndex, ChangeCursor.EARLIEST_ORDINAL)
-                        : ImagePosition.afterEntry(lastIndex));
+        ChangeCursor cursor = request.cursor().index() == ChangeCursor.EARLIEST_INDEX
+                ? createCursor(new ImagePosition(lastIndex, ChangeCursor.EARLIEST_ORDINAL), 0)
+                : findCursorAfterEntry(lastIndex);
         ChangeImage firstImage = changes.isEmpty() ? null : changes.getFirst().image();
         int generation = firstImage == null
                 ? table.id()
@@ -197,7 +204,7 @@ public final class ChangePageReader {
         ChangeImage image = change.image();
         new ChangeHeader(
                         getOperation(change),
-                        createCursor(change.source().position()),
+                        createCursor(change.source().position(), change.source().timeMicros()),
                         change.source().timeMicros(),
                         image.batchId(),
                         image.tableId())
@@ -242,8 +249,32 @@ public final class ChangePageReader {
         };
     }
 
-    private ChangeCursor createCursor(ImagePosition position) {
-        return request.cursor().withPosition(epoch, position.index(), position.ordinal());
+    private boolean isOfOtherHistory(ImagePosition cursorPosition) {
+        long expectedMicros = request.cursor().changeMicros();
+        return expectedMicros != 0 && log.findImageMicros(cursorPosition).orElse(expectedMicros) != expectedMicros;
+    }
+
+    private ChangeCursor createEndCursor(long lastIndex) {
+        if (changes.isEmpty() && request.cursor().changeMicros() != 0) {
+            return request.cursor();
+        }
+        Image lastImage = changes.isEmpty() ? null : changes.getLast().source();
+        return lastImage != null && namesLastChange
+                ? createCursor(lastImage.position(), lastImage.timeMicros())
+                : findCursorAfterEntry(lastIndex);
+    }
+
+    /** In another history, a cursor with the entry's own index would skip the changes up to that index. */
+    private ChangeCursor findCursorAfterEntry(long lastIndex) {
+        ImagePosition position = namesLastChange ? log.findLastPosition(lastIndex) : null;
+        return position == null
+                ? createCursor(ImagePosition.afterEntry(lastIndex), 0)
+                : createCursor(position, log.findImageMicros(position).orElse(0));
+    }
+
+    private ChangeCursor createCursor(ImagePosition position, long changeMicros) {
+        return request.cursor()
+                .withPosition(epoch, position.index(), position.ordinal(), namesLastChange ? changeMicros : 0);
     }
 
     private int countValuesAfterHeader() {

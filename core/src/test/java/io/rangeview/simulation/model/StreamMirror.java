@@ -33,6 +33,12 @@ public final class StreamMirror {
         assertThat(change.operation() == ChangeOperation.INSERT ? null : oldRow)
                 .as("old row in the stream's %s", descriptions.getLast())
                 .isEqualTo(previousValues == null ? null : toModelRow(previousValues));
+        // Each write stores its own id, so none rewrites only equal values.
+        if (change.operation() == ChangeOperation.UPDATE) {
+            assertThat(newRow)
+                    .as("new row in the stream's %s", descriptions.getLast())
+                    .isNotEqualTo(oldRow);
+        }
         Integer writeId = newRow.values().get(Shipments.VERSION);
         if (writeId != null && !writeId.equals(oldRow.values().get(Shipments.VERSION)) && !seenWriteIds.add(writeId)) {
             throw new AssertionError("the stream repeats write " + writeId + " in its " + descriptions.getLast());

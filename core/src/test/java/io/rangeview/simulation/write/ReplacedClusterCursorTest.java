@@ -15,7 +15,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.stream.ResultChange;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +28,6 @@ final class ReplacedClusterCursorTest {
     private final Machine machine = cluster.getMachine(0);
 
     @Test
-    @ExpectedFailure(message = "[changes after the replacement]")
     void cursorExpiresOrReturnsAllLaterChanges() {
         Table table = ChangeStreams.setEnabled(Shipments.TABLE, true);
         cluster.waitFor(cluster.call(

@@ -7,6 +7,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.stream.ChangeCursor;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
@@ -198,6 +199,66 @@ final class ChangeStreamTest {
     }
 
     @Test
+    void aCursorContinuesOnlyInAHistoryThatHasItsLastChange() {
+        var otherStream = new TestStream(new TestRange());
+        otherStream.setTable(ChangeStreams.setEnabled(TestRange.TABLE, true));
+        for (TestStream history : List.of(stream, otherStream)) {
+            history.range().write(WriteTimestamp.NONE, TestRange.update(1, TestRange.NOTE, "shared"));
+        }
+        // Entries without a change.
+        write(TestRange.deleteRow(2));
+        write(TestRange.deleteRow(3));
+        ChangeCursor sharedCursor = readLatestCursor();
+        write(TestRange.update(1, TestRange.NOTE, "lost"));
+        ChangeCursor divergedCursor = readLatestCursor();
+        for (int index = 0; index < 4; index++) {
+            var write = new PartitionWrite(
+                    TestRange.TABLE_ID,
+                    100,
+                    TestRange.ROUTE,
+                    List.of(TestRange.update(10 + index, TestRange.NOTE, "x")),
+                    WriteTimestamp.NONE,
+                    true);
+            otherStream
+                    .range()
+                    .apply(Command.encodeWrite(
+                            TestRange.NOW_MICROS + 1000,
+                            new WriteId(2, index, 0),
+                            EncodedWrite.create(WriteKind.PLAIN, write)));
+        }
+
+        assertThat(otherStream.readPage(sharedCursor, 100).orElseThrow())
+                .as("four changes and the end")
+                .hasSize(5);
+        assertThat(otherStream.readPage(divergedCursor, 100)).isEmpty();
+        assertThat(stream.readPage(divergedCursor, 100).orElseThrow()).hasSize(1);
+    }
+
+    @Test
+    void cursorsHaveTheOldFormatUntilTheUpgradeIsFinalized() {
+        write(TestRange.update(1, TestRange.NOTE, "x"));
+        ChangeCursor cursor =
+                ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0);
+        var reader = new ChangePageReader(
+                range.baseStore,
+                TestRange.KEYSPACE,
+                0,
+                getTable(),
+                ResultChange.createRequest(getSchema(), getTable(), cursor, 100));
+        List<ResultChange> rows = ResultChange.decodeRows(
+                getTable(),
+                reader.setNamesLastChange(false)
+                        .readPage(range.getAppliedIndex(), _ -> {})
+                        .orElseThrow());
+        write(TestRange.update(2, TestRange.NOTE, "y"));
+
+        assertThat(rows).hasSize(2).allSatisfy(row -> {
+            assertThat(row.cursor().changeMicros()).isZero();
+            assertThat(stream.readPage(row.cursor(), 100).orElseThrow()).hasSize(2);
+        });
+    }
+
+    @Test
     void theOptionOfAnEarlierReleaseRecordsNothing() {
         setTable(TestRange.TABLE.withOptions(Map.of("cdc", "true")));
         write(TestRange.update(1, TestRange.NOTE, "x"));
@@ -250,6 +311,12 @@ final class ChangeStreamTest {
                 range.baseStore,
                 TestRange.KEYSPACE,
                 ChangeStreams.getChangeLogId(ChangeStreams.getStreamId(getSchema(), getTable())));
+    }
+
+    private ChangeCursor readLatestCursor() {
+        ChangeCursor latest = ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0)
+                .withPosition(0, ChangeCursor.LATEST_INDEX, 0, 0);
+        return stream.readPage(latest, 0).orElseThrow().getFirst().cursor();
     }
 
     private List<String> readChanges() {

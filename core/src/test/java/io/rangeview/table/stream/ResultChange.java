@@ -37,6 +37,7 @@ public record ResultChange(
                 layout.getLastToken(range),
                 0,
                 ChangeCursor.EARLIEST_INDEX,
+                0,
                 0);
     }
 

@@ -13,6 +13,7 @@ import io.rangeview.table.entry.RangeSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The change stream of the first table of a {@link TestRange}. */
@@ -49,16 +50,7 @@ public record TestStream(TestRange range) {
         ChangeCursor cursor =
                 ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0);
         while (true) {
-            var reader = new ChangePageReader(
-                    range.baseStore,
-                    TestRange.KEYSPACE,
-                    0,
-                    getTable(),
-                    ResultChange.createRequest(getSchema(), getTable(), cursor, 1));
-            ResultChange change = ResultChange.decodeRows(
-                            getTable(),
-                            reader.readPage(range.getAppliedIndex(), _ -> {}).orElseThrow())
-                    .getFirst();
+            ResultChange change = readPage(cursor, 1).orElseThrow().getFirst();
             if (change.operation() == ChangeOperation.END) {
                 return descriptions;
             }
@@ -66,6 +58,16 @@ public record TestStream(TestRange range) {
                     + describeRow(change.newValues()) + (change.hasOmittedValues() ? " omitted" : ""));
             cursor = change.cursor();
         }
+    }
+
+    Optional<List<ResultChange>> readPage(ChangeCursor cursor, int rowLimit) {
+        var reader = new ChangePageReader(
+                range.baseStore,
+                TestRange.KEYSPACE,
+                0,
+                getTable(),
+                ResultChange.createRequest(getSchema(), getTable(), cursor, rowLimit));
+        return reader.readPage(range.getAppliedIndex(), _ -> {}).map(page -> ResultChange.decodeRows(getTable(), page));
     }
 
     private void setSchema(Schema schema) {

@@ -181,6 +181,7 @@ public final class ChangesPlan implements Plan {
                 layout.getLastToken(range),
                 0,
                 index,
+                0,
                 0);
     }
 
