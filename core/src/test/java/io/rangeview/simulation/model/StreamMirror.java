@@ -18,6 +18,10 @@ import java.util.TreeSet;
 public final class StreamMirror {
     private final Map<byte[], Map<Integer, byte[]>> rowsByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final Set<Integer> seenWriteIds = new TreeSet<>();
+
+    /** The writes whose rows had an update with equal values. Only a write that loses its own id to a higher timestamp can cause one. */
+    private final Set<Integer> rewrittenWriteIds = new TreeSet<>();
+
     private final List<String> descriptions = new ArrayList<>();
 
     /** Requires that the old row of {@code change} is the new row of its predecessor, and that no write appears twice. */
@@ -33,13 +37,10 @@ public final class StreamMirror {
         assertThat(change.operation() == ChangeOperation.INSERT ? null : oldRow)
                 .as("old row in the stream's %s", descriptions.getLast())
                 .isEqualTo(previousValues == null ? null : toModelRow(previousValues));
-        // Each write stores its own id, so none rewrites only equal values.
-        if (change.operation() == ChangeOperation.UPDATE) {
-            assertThat(newRow)
-                    .as("new row in the stream's %s", descriptions.getLast())
-                    .isNotEqualTo(oldRow);
-        }
         Integer writeId = newRow.values().get(Shipments.VERSION);
+        if (writeId != null && change.operation() == ChangeOperation.UPDATE && newRow.equals(oldRow)) {
+            rewrittenWriteIds.add(writeId);
+        }
         if (writeId != null && !writeId.equals(oldRow.values().get(Shipments.VERSION)) && !seenWriteIds.add(writeId)) {
             throw new AssertionError("the stream repeats write " + writeId + " in its " + descriptions.getLast());
         }
@@ -63,6 +64,10 @@ public final class StreamMirror {
         for (int writeId = 0; writeId < history.getNextWriteId(); writeId++) {
             ModelWrite write = history.findWrite(writeId);
             boolean isSeen = mirrors.stream().anyMatch(mirror -> mirror.seenWriteIds.contains(write.getId()));
+            if (!write.isOrderedById()
+                    && mirrors.stream().anyMatch(mirror -> mirror.rewrittenWriteIds.contains(write.getId()))) {
+                throw new AssertionError("the stream has an update without effect after " + write);
+            }
             boolean isRequired = write.getOutcome() == ModelWrite.Outcome.APPLIED
                     && write.getKind() != ModelWrite.Kind.DELETE
                     && !write.isOrderedById();
