@@ -10,8 +10,8 @@
 It then stays ineligible until it is connected to a full voter again. Otherwise a witness, which usually wins with the longer log, would hand the range straight back.
 If no two replicas reach each other, one is elected nevertheless, and then steps down only every 30 s.
 
-**Not covered.** Replicas that the log has excluded count again only through a leader that reaches them. So two that return from an outage without links to the leader still wait for one link.
+The first version missed two replicas that the log had excluded, and that returned without links to the leader: it did not ask about those. Now it does, and the witness that is elected keeps the range for up to 3 s, until they count again.
 
-**Tests.** `WitnessTest.leaderThatReachesOnlyWitnessesYieldsToTheOtherFullVoters`. Two more there check that a step-down that cannot help is rare.
+**Tests.** `WitnessTest.leaderThatReachesOnlyWitnessesYieldsToTheOtherFullVoters` and `excludedFullVotersThatReturnWithoutLinksToTheLeaderTakeOver`. Two more there check that a step-down that cannot help is rare.
 
 **Cost.** While no two replicas of a range reach each other, but all reach the witnesses, its reads pause for an election every 30 s.

@@ -165,14 +165,13 @@ final class Leader implements Role {
     }
 
     private boolean isCutOffFromFullVoters() {
-        int indirectCount = 0;
-        for (ReplicationStream stream : members.getStreams()) {
-            if (stream.isFullVoter && members.isResponsive(stream)) {
-                return false;
-            }
-            indirectCount += stream.isFullVoter && exclusion.isReachedByOtherVoter(stream.followerId) ? 1 : 0;
-        }
-        return replica.witness == null && indirectCount >= 2;
+        return replica.witness == null
+                && !members.hasResponsiveFullVoter()
+                && members.getStreams().stream()
+                                .filter(stream ->
+                                        stream.isFullVoter && exclusion.isReachedByOtherVoter(stream.followerId))
+                                .count()
+                        >= 2;
     }
 
     @Override

@@ -94,9 +94,26 @@ final class LeadershipTransfer {
 
     /** A witness can propose nothing, so even an ineligible full voter is a better leader. */
     private boolean canLead(ReplicationStream stream) {
+        if (isAwaitingSuspendedVoter()) {
+            return isReady(stream) && stream.progress.isEligible() && !isSuspended(stream);
+        }
         return isReady(stream)
                 && (stream.progress.isEligible()
                         || (replica.witness != null && stream.isFullVoter && !hasEligibleVoter()));
+    }
+
+    /** A new witness leader first lets the full voters that it reaches count again, because the previous leader may reach none of them. */
+    private boolean isAwaitingSuspendedVoter() {
+        return replica.witness != null
+                && members.getTickCount() < replica.options.getExclusionTicks()
+                && members.getStreams().stream()
+                        .anyMatch(stream -> stream.isFullVoter
+                                && isSuspended(stream)
+                                && replica.isConnected.test(stream.followerId));
+    }
+
+    private boolean isSuspended(ReplicationStream stream) {
+        return replica.getMembership().suspendedVoters().contains(stream.followerId);
     }
 
     private boolean hasEligibleVoter() {

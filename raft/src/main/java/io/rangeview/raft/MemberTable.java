@@ -61,6 +61,10 @@ final class MemberTable {
         return tickCount - stream.progress.responseTick.getValue() < replica.options.minElectionTicks();
     }
 
+    boolean hasResponsiveFullVoter() {
+        return streams.stream().anyMatch(stream -> stream.isFullVoter && isResponsive(stream));
+    }
+
     long computeQuorumIndex() {
         return computeQuorumValue(progress -> progress.matchIndex, replica.log.getDurableIndex(), Replica.NO_NODE);
     }

@@ -41,7 +41,7 @@ final class VoterExclusion {
         this.members = members;
     }
 
-    /** Asks the responsive voters about each counted voter that is silent and not connected. Call it once in a heartbeat interval. */
+    /** Asks the responsive voters about each voter that is silent and not connected, if it counts or no other full voter responds. Call it once in a heartbeat interval. */
     void requestConnections() {
         for (ReplicationStream stream : members.getStreams()) {
             long nodeId = stream.followerId;
@@ -71,7 +71,7 @@ final class VoterExclusion {
         return replica.isReturnExpected.test(nodeId) || isReachedByOtherVoter(nodeId);
     }
 
-    /** Returns whether the voter counts and is not connected to the leader, but was recently connected to another voter. */
+    /** Returns whether the voter is not connected to the leader, but was recently connected to another voter. */
     boolean isReachedByOtherVoter(long nodeId) {
         Long responseTick = responseTicksByNodeId.get(nodeId);
         return responseTick != null && members.getTickCount() - responseTick < replica.options.minElectionTicks();
@@ -133,7 +133,8 @@ final class VoterExclusion {
         return (replica.hasFailed.test(nodeId) || !members.isResponsive(stream))
                 && !replica.isConnected.test(nodeId)
                 && membership.isVoter(nodeId)
-                && !membership.suspendedVoters().contains(nodeId);
+                && (!membership.suspendedVoters().contains(nodeId)
+                        || (stream.isFullVoter && !members.hasResponsiveFullVoter()));
     }
 
     /** Only a new leader has not asked for long enough. */

@@ -64,6 +64,21 @@ class WitnessTest {
     }
 
     @Test
+    void excludedFullVotersThatReturnWithoutLinksToTheLeaderTakeOver() {
+        group.isolateNode(2);
+        group.isolateNode(3);
+        group.tryCommit(6000);
+        long index = group.checker.getHighestCommitIndex();
+        group.healNetwork();
+        cutLinks(1, 2, 3);
+        group.tryCommit(10_000);
+
+        assertThat(group.getNode(group.getNode(4).getLeaderId()).computeRedundantIndex())
+                .as("index on two full voters")
+                .isGreaterThan(index);
+    }
+
+    @Test
     void leaderStaysIfTheWitnessesReachOnlyOneOtherFullVoter() {
         long term = group.getNode(1).getTerm();
         cutLinks(1, 2);
