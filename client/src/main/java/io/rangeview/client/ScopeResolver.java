@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.cql.BatchableStatement;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
@@ -22,6 +23,9 @@ import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
 import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import com.datastax.oss.driver.internal.core.data.ValuesHelper;
 import com.datastax.oss.driver.internal.core.type.PrimitiveType;
+import com.datastax.oss.driver.shaded.guava.common.cache.CacheBuilder;
+import com.datastax.oss.driver.shaded.guava.common.cache.CacheLoader;
+import com.datastax.oss.driver.shaded.guava.common.cache.LoadingCache;
 import com.datastax.oss.driver.shaded.guava.common.hash.Hashing;
 import io.rangeview.client.ParsedWrite.Term;
 import java.nio.ByteBuffer;
@@ -55,6 +59,8 @@ final class ScopeResolver {
             DataTypes.DATE);
 
     private final Session session;
+    private final LoadingCache<PreparedStatement, List<Integer>> keyIndexesByStatement =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ScopeResolver::findKeyIndexes));
 
     ScopeResolver(Session session) {
         this.session = session;
@@ -86,10 +92,10 @@ final class ScopeResolver {
         }
     }
 
-    /** The usual case, which needs neither parsing nor schema metadata. Returns false unless the server has named the key's markers. */
-    private static boolean addBoundKey(BoundStatement statement, WriteScope scope) {
-        List<Integer> keyIndexes = statement.getPreparedStatement().getPartitionKeyIndices();
-        if (keyIndexes.isEmpty() || CqlTokens.readFirstToken(statement).equalsIgnoreCase("BEGIN")) {
+    /** The usual case, which needs no schema metadata. Returns false unless each key column equals one marker. */
+    private boolean addBoundKey(BoundStatement statement, WriteScope scope) {
+        List<Integer> keyIndexes = keyIndexesByStatement.getUnchecked(statement.getPreparedStatement());
+        if (keyIndexes.isEmpty()) {
             return false;
         }
         ColumnDefinitions variables = statement.getPreparedStatement().getVariableDefinitions();
@@ -103,6 +109,31 @@ final class ScopeResolver {
         }
         scope.addPartition(variables.get(keyIndexes.get(0)).getTable().asInternal(), keyHash);
         return true;
+    }
+
+    /**
+     * Returns the indexes of the markers that name the statement's only partition, or none. If the server sends no indexes, the
+     * driver takes variables that have the names of the key columns, which may be terms of an {@code IN} or any other values.
+     */
+    private static List<Integer> findKeyIndexes(PreparedStatement statement) {
+        WriteParser parser = new WriteParser(statement.getQuery());
+        List<ParsedWrite> writes = parser.parseWrites();
+        ColumnDefinitions variables = statement.getVariableDefinitions();
+        List<Integer> keyIndexes = statement.getPartitionKeyIndices();
+        boolean isOnePartition = writes.size() == 1
+                && parser.getMarkerCount() == variables.size()
+                && keyIndexes.stream()
+                        .allMatch(index -> isOnlyTerm(
+                                writes.get(0), index, variables.get(index).getName()));
+        return isOnePartition ? keyIndexes : List.of();
+    }
+
+    /** A variable whose {@code name} is that of no restricted column has its index from the server. */
+    private static boolean isOnlyTerm(ParsedWrite write, int markerIndex, CqlIdentifier name) {
+        return write.termsByColumn.entrySet().stream()
+                .filter(entry -> entry.getKey().equals(name) || !write.termsByColumn.containsKey(name))
+                .anyMatch(entry ->
+                        entry.getValue().size() == 1 && entry.getValue().get(0).markerIndex == markerIndex);
     }
 
     /** Returns no hash if any partition of {@code write} is unknown. */

@@ -95,7 +95,7 @@ class ClientJarIT {
             session.execute(
                     "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
             session.execute("CREATE TABLE k.shipments (id int PRIMARY KEY, depot text, note text)");
-            session.execute("CREATE TABLE k.scans (site text, day date, line int, depot text,"
+            session.execute("CREATE TABLE k.scans (site text, day date, line int, depot text, note text,"
                     + " PRIMARY KEY ((site, day), line))");
             session.execute("CREATE TABLE k.routes (stops frozen<set<int>> PRIMARY KEY, depot text)");
         }
@@ -254,6 +254,22 @@ class ClientJarIT {
                 assertThat(isDelayedBy(this::bindScan, statement)).as(site).isEqualTo(site.equals("oslo"));
             }
         }
+    }
+
+    /** Without indexes from the server, the driver takes a variable that is named as a key column for the key. */
+    @Test
+    void preparedWriteWaitsForAPartitionThatTheDriversKeyIndexesOmit() {
+        PreparedStatement inList = orderedSession.prepare("UPDATE k.shipments SET depot = 'south' WHERE id IN (?, ?)");
+        PreparedStatement namedValue = orderedSession.prepare(
+                "UPDATE k.scans SET note = 'south', depot = :site WHERE site = 'oslo' AND day = ? AND line = 1");
+        Supplier<Statement<?>> update = () -> bindUpdate(orderedSession, "north");
+
+        assertThat(isDelayedBy(update, inList.bind(id, id + 1)))
+                .as("first term")
+                .isTrue();
+        assertThat(isDelayedBy(update, inList.bind(id + 1, id))).as("last term").isTrue();
+        assertThat(isDelayedBy(this::bindScan, namedValue.bind("rome", LocalDate.of(2030, 5, 6))))
+                .isTrue();
     }
 
     @Test
