@@ -12,7 +12,14 @@ import com.datastax.oss.driver.internal.core.session.SessionWrapper;
 import com.datastax.oss.driver.internal.core.util.concurrent.BlockingOperation;
 import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,9 @@ public final class OrderedSession extends SessionWrapper implements CqlSession {
     private final CqlSession session;
     private final ScopeResolver resolver;
     private final WriteScheduler scheduler;
+    private final TruncationTracker truncations = new TruncationTracker();
+    private final long sessionId = new SecureRandom().nextLong();
+    private final AtomicLong lastSequenceNumber = new AtomicLong();
 
     private OrderedSession(CqlSession session, int maxWaitingWriteCount) {
         super(session);
@@ -79,14 +89,37 @@ public final class OrderedSession extends SessionWrapper implements CqlSession {
     }
 
     private CompletionStage<AsyncResultSet> submitWrite(Statement<?> statement) {
-        return scheduler.submitWrite(resolver.resolveScope(statement), () -> sendWrite(statement));
+        WriteScope scope = resolver.resolveScope(statement);
+        return scheduler.submitWrite(scope, () -> sendWrite(statement, scope));
     }
 
-    /** The timestamp is taken now, so it rises in the order of the partition's writes. */
-    private CompletionStage<AsyncResultSet> sendWrite(Statement<?> statement) {
-        return session.executeAsync(
-                Payloads.areSupported(session.getContext())
-                        ? Payloads.addEntry(statement, Payloads.SEQUENTIAL_KEY, ByteBuffer.allocate(0))
-                        : statement);
+    /** The timestamp and the sequence number are taken now, so they rise in the order of the partition's writes. */
+    private CompletionStage<AsyncResultSet> sendWrite(Statement<?> statement, WriteScope scope) {
+        if (!Payloads.areSupported(session.getContext())) {
+            return session.executeAsync(statement);
+        }
+        long sequenceNumber = lastSequenceNumber.accumulateAndGet(
+                TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+                (last, nowMicros) -> Math.max(last + 1, nowMicros));
+        Map<String, ByteBuffer> entries = new HashMap<>();
+        entries.put(Payloads.SEQUENTIAL_KEY, ByteBuffer.allocate(0));
+        entries.put(
+                Payloads.SEQUENCE_KEY,
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(0, sessionId).putLong(Long.BYTES, sequenceNumber));
+        Optional<String> truncatedTable =
+                scope.wholeTables.isEmpty() ? Optional.empty() : resolver.findTruncatedTable(statement);
+        Map<String, Long> fencedTruncations =
+                truncatedTable.isPresent() ? Map.of() : truncations.selectTruncations(scope);
+        if (!fencedTruncations.isEmpty()) {
+            entries.put(
+                    Payloads.FENCE_KEY, StandardCharsets.UTF_8.encode(String.join(",", fencedTruncations.keySet())));
+        }
+        return session.executeAsync(Payloads.addEntries(statement, entries)).whenComplete((result, failure) -> {
+            if (failure == null) {
+                truncations.removeTruncations(fencedTruncations);
+            } else {
+                truncatedTable.ifPresent(name -> truncations.addTruncation(name, sequenceNumber));
+            }
+        });
     }
 }

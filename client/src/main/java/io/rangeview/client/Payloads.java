@@ -16,6 +16,12 @@ final class Payloads {
     /** Has no value. The session sends no later write to the same partition while it waits for this one. */
     static final String SEQUENTIAL_KEY = "rangeview-sequential";
 
+    /** The id of an ordered session, and a number that rises with each of its writes, as big-endian longs. */
+    static final String SEQUENCE_KEY = "rangeview-sequence";
+
+    /** See {@link TruncationTracker}. The names are in UTF-8, and separated by commas. */
+    static final String FENCE_KEY = "rangeview-fence";
+
     private Payloads() {}
 
     static boolean areSupported(DriverContext context) {
@@ -23,8 +29,12 @@ final class Payloads {
     }
 
     static Statement<?> addEntry(Statement<?> statement, String key, ByteBuffer value) {
+        return addEntries(statement, Map.of(key, value));
+    }
+
+    static Statement<?> addEntries(Statement<?> statement, Map<String, ByteBuffer> entries) {
         Map<String, ByteBuffer> payload = new HashMap<>(statement.getCustomPayload());
-        payload.put(key, value);
+        payload.putAll(entries);
         return statement.setCustomPayload(Collections.unmodifiableMap(payload));
     }
 }

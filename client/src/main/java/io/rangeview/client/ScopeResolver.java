@@ -78,6 +78,19 @@ final class ScopeResolver {
         return scope;
     }
 
+    /** Returns the qualified name of the table if {@code statement} is a {@code TRUNCATE}. */
+    Optional<String> findTruncatedTable(Statement<?> statement) {
+        if (!CqlTokens.readFirstToken(statement).equalsIgnoreCase("TRUNCATE")) {
+            return Optional.empty();
+        }
+        ParsedWrite write =
+                new WriteParser(CqlTokens.getQuery(statement)).parseWrites().get(0);
+        return Optional.ofNullable(write.keyspace)
+                .or(() -> Optional.ofNullable(statement.getKeyspace()))
+                .or(session::getKeyspace)
+                .map(keyspace -> keyspace.asInternal() + "." + write.table.asInternal());
+    }
+
     private void addStatement(Statement<?> statement, WriteScope scope) {
         if (statement instanceof BoundStatement && addBoundKey((BoundStatement) statement, scope)) {
             return;

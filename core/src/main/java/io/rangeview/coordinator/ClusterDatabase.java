@@ -77,6 +77,7 @@ public final class ClusterDatabase implements Database {
                 layout,
                 loop,
                 () -> findClusterTimeMicros().orElse(0),
+                () -> metadataService.getMetadata().features().activeVersion(),
                 writeRouter);
         this.batchGate = new BatchGate(loop);
         this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());

@@ -2,6 +2,8 @@ package io.rangeview.request;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.FeatureVersions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transmission of a write by a driver that sends timestamps, also if the statement has {@code USING TIMESTAMP}. Only
@@ -10,13 +12,20 @@ import io.rangeview.codec.ByteWriter;
  * @param writerId as in {@link WriteTimestamp}
  * @param sendMicros the client's time of the transmission. Without a declaration, that is the driver timestamp
  * @param isOld whether {@code sendMicros} was further behind the coordinator's time than clocks may differ
+ * @param sequence null unless an ordered session has sent it, and {@link FeatureVersions#CORRECTED_APPLY} is active
  */
 public record Attempt(
-        long writerId, long sendMicros, Declaration declaration, boolean isOld, Confirmation confirmation) {
+        long writerId,
+        long sendMicros,
+        Declaration declaration,
+        boolean isOld,
+        Confirmation confirmation,
+        @Nullable SessionSequence sequence) {
     private static final Declaration[] DECLARATIONS = Declaration.values();
     private static final Confirmation[] CONFIRMATIONS = Confirmation.values();
     private static final int OLD_FLAG = 1;
     private static final int DERIVED_FLAG = 2;
+    private static final int SEQUENCE_FLAG = 4;
 
     /** What the client has stated about its timestamps. The ordinal is stored. */
     public enum Declaration {
@@ -40,6 +49,10 @@ public record Attempt(
         DOUBTFUL_WITH_GENERATED_KEY
     }
 
+    public Attempt(long writerId, long sendMicros, Declaration declaration, boolean isOld, Confirmation confirmation) {
+        this(writerId, sendMicros, declaration, isOld, confirmation, null);
+    }
+
     public boolean isMonotonic() {
         return declaration != Declaration.NONE;
     }
@@ -53,16 +66,20 @@ public record Attempt(
     }
 
     public Attempt withConfirmation(Confirmation newConfirmation) {
-        return new Attempt(writerId, sendMicros, declaration, isOld, newConfirmation);
+        return new Attempt(writerId, sendMicros, declaration, isOld, newConfirmation, sequence);
     }
 
     /** Omits the writer and the time if they are those of the write's timestamp. */
     void writeTo(ByteWriter writer, long timestampWriterId, long timestampMicros) {
         boolean isDerived = writerId == timestampWriterId && sendMicros == timestampMicros;
-        writer.writeByte((isOld ? OLD_FLAG : 0) | (isDerived ? DERIVED_FLAG : 0));
+        writer.writeByte(
+                (isOld ? OLD_FLAG : 0) | (isDerived ? DERIVED_FLAG : 0) | (sequence == null ? 0 : SEQUENCE_FLAG));
         writer.writeEnum(declaration).writeEnum(confirmation);
         if (!isDerived) {
             writer.writeLong(writerId).writeLong(sendMicros);
+        }
+        if (sequence != null) {
+            sequence.writeTo(writer);
         }
     }
 
@@ -73,6 +90,12 @@ public record Attempt(
         boolean isDerived = (flags & DERIVED_FLAG) != 0;
         long writerId = isDerived ? timestampWriterId : reader.readLong();
         long sendMicros = isDerived ? timestampMicros : reader.readLong();
-        return new Attempt(writerId, sendMicros, declaration, (flags & OLD_FLAG) != 0, confirmation);
+        return new Attempt(
+                writerId,
+                sendMicros,
+                declaration,
+                (flags & OLD_FLAG) != 0,
+                confirmation,
+                (flags & SEQUENCE_FLAG) == 0 ? null : SessionSequence.readFrom(reader));
     }
 }

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,21 @@ public record WriteTimestamp(
 
     public WriteTimestamp withAttempt(@Nullable Attempt newAttempt) {
         return new WriteTimestamp(source, micros, writerId, issueTime, isFormat1, newAttempt);
+    }
+
+    /** Returns whether the client has declared that all attempts of the write, and no other write, have this timestamp. */
+    public boolean identifiesWrite() {
+        return source == Source.DRIVER && attempt != null && attempt.isMonotonic();
+    }
+
+    /** Returns a positive time that precedes, on every node's clock, the issue of a write with a driver timestamp. */
+    public long getEarliestIssueMicros() {
+        long latestMicros = issueTime.equals(IssueTime.EARLIEST) ? micros : Math.min(micros, issueTime.latestMicros());
+        return Math.max(1 + ClusterClock.TOLERANCE_MICROS, latestMicros) - ClusterClock.TOLERANCE_MICROS;
+    }
+
+    public @Nullable SessionSequence findSequence() {
+        return attempt == null ? null : attempt.sequence();
     }
 
     /** Returns the timestamp of a statement with {@code USING TIMESTAMP} in a batch that has this one. */

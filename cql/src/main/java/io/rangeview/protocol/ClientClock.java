@@ -112,7 +112,9 @@ final class ClientClock {
      */
     private int computeUncertaintyMicros(long clockLagMicros) {
         if (!hasSingleClock) {
-            return MIN_UNCERTAINTY_MICROS;
+            // With few samples or a queue, all may have been delayed. Any excess states that the issue time may be
+            // earlier.
+            return MIN_UNCERTAINTY_MICROS + (uncertaintyMicros > MIN_UNCERTAINTY_MICROS || hasPipelined() ? 1 : 0);
         }
         if (isMonotonicByDefault) {
             boolean mayBeLatency =

@@ -5,6 +5,7 @@ import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import io.netty.util.concurrent.EventExecutor;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryException;
@@ -12,6 +13,7 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.request.Attempt;
 import io.rangeview.request.IssueTime;
+import io.rangeview.request.SessionSequence;
 import io.rangeview.runtime.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,10 +172,26 @@ final class RequestTracker {
                 sendMicros,
                 declaration,
                 sendMicros < nowMicros - ClusterClock.TOLERANCE_MICROS,
-                Attempt.Confirmation.NONE);
+                Attempt.Confirmation.NONE,
+                findSequence(payload));
         long requestHash = driver == Driver.PYTHON ? RequestHashes.hashRequest(timestampMicros, request) : 0;
-        return client.withOrigin(
-                new RequestOrigin(issueTime, requestHash, connectionMicros, 0, attempt, settledSchema.getSchema()));
+        return client.withOrigin(new RequestOrigin(
+                issueTime,
+                requestHash,
+                connectionMicros,
+                0,
+                attempt,
+                settledSchema.getSchema(),
+                payload == null ? List.of() : payload.fencedTableNames()));
+    }
+
+    /** Release 0.4.0 cannot read an attempt that has one. */
+    private @Nullable SessionSequence findSequence(@Nullable OrderPayload payload) {
+        return payload != null
+                        && payload.sequence() != null
+                        && database.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
+                ? payload.sequence()
+                : null;
     }
 
     private ClientState confirmResend(Message request, ClientState client) {

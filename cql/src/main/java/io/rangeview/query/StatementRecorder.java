@@ -14,6 +14,7 @@ import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.Failures;
+import io.rangeview.query.write.TruncationFence;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -27,7 +28,7 @@ record StatementRecorder(Database database, RandomGenerator random) {
         if (options.timestampMicros() == QueryOptions.NO_TIMESTAMP) {
             return null;
         }
-        long objectHash = Hashing.komihash5_0().hashCharsToLong(getObjectName(statement.statement()));
+        long objectHash = TruncationFence.hashObjectName(getObjectName(statement.statement()));
         return new StatementAttempt(
                 random.nextLong(),
                 client.writerId(),
@@ -74,7 +75,8 @@ record StatementRecorder(Database database, RandomGenerator random) {
                 "index " + new TableName(create.keyspace(), create.getPreferredName());
             case SchemaStatement.DropIndex drop -> "index " + drop.index();
             case SchemaStatement.TableStatement table ->
-                "table " + table.keyspace() + "." + table.table().name();
+                TruncationFence.describeTable(
+                        table.keyspace() + "." + table.table().name());
             case SchemaStatement.TypeStatement type ->
                 "type " + type.keyspace() + "." + type.type().name();
             case SchemaStatement keyspace -> "keyspace " + keyspace.keyspace();

@@ -19,8 +19,10 @@ import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.request.Attempt;
 import io.rangeview.request.IssueTime;
+import io.rangeview.request.SessionSequence;
 import io.rangeview.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -274,6 +276,19 @@ final class RequestTrackerTest {
         assertThatThrownBy(() -> decodePayload(5, 6, -1))
                 .isInstanceOf(DecodingException.class)
                 .hasMessageContaining("got -1");
+    }
+
+    @Test
+    void decodesTheSequenceWithoutADeclarationAndRefusesAnotherLength() {
+        ByteBuffer sequence = ByteBuffer.allocate(16).putLong(0, 5).putLong(8, 6);
+        OrderPayload payload = OrderPayload.decodePayload(Map.of(
+                OrderPayload.SEQUENCE_KEY, sequence, OrderPayload.FENCE_KEY, StandardCharsets.UTF_8.encode("k.a,k.b")));
+
+        assertThat(payload.sequence()).isEqualTo(new SessionSequence(5, 6));
+        assertThat(payload.fencedTableNames()).containsExactly("k.a", "k.b");
+        assertThatThrownBy(() -> OrderPayload.decodePayload(Map.of(OrderPayload.SEQUENCE_KEY, ByteBuffer.allocate(8))))
+                .isInstanceOf(DecodingException.class)
+                .hasMessageContaining("got 8");
     }
 
     private static OrderPayload decodePayload(long... numbers) {

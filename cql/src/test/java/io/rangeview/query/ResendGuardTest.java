@@ -83,6 +83,19 @@ class ResendGuardTest {
     }
 
     @Test
+    void resendOfAnIncrementThatAnsweredAChallengeIsRecognized() {
+        String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
+        fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
+        var attempt = new Attempt(1, MICROS, Attempt.Declaration.NONE, false, Attempt.Confirmation.AWAITED);
+        fixture.client =
+                QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 1, 0, 0, attempt, getSchema()));
+        fixture.executeQuery(increment, new QueryOptions(List.of(), null, false, 0, null, MICROS));
+
+        assertChallenged(() -> sendRequest(increment, 1));
+        assertThat(fixture.selectValues("SELECT n FROM hits")).containsExactly(1L);
+    }
+
+    @Test
     void resentIncrementCountsOnceWithoutANodeFailure() {
         String increment = "UPDATE hits SET n = n + 1 WHERE id = 1";
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
@@ -96,13 +109,18 @@ class ResendGuardTest {
     }
 
     @Test
-    void incrementIsNotChallengedAfterATruncation() {
+    void incrementCountsAfterATruncationOnlyIfItWasConfirmedSince() {
         fixture.executeQuery("CREATE TABLE hits (id int PRIMARY KEY, n counter)");
         Schema earlierSchema = getSchema();
         fixture.executeQuery("TRUNCATE hits");
         attemptMicros = MICROS - 5_000_000;
 
-        sendAttempt("UPDATE hits SET n = n + 1 WHERE id IN (1, 2)", Confirmation.NONE, earlierSchema);
+        String increment = "UPDATE hits SET n = n + 1 WHERE id IN (1, 2)";
+
+        assertChallenged(() -> sendAttempt(increment, Confirmation.NONE, earlierSchema));
+        assertThat(fixture.selectValues("SELECT n FROM hits")).isEmpty();
+
+        sendAttempt(increment, Confirmation.AWAITED, getSchema());
 
         assertThat(fixture.selectValues("SELECT n FROM hits")).containsExactly(1L, 1L);
     }

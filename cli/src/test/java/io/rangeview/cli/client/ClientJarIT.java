@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -200,6 +201,35 @@ class ClientJarIT {
 
         assertThat(first.result().exceptionNow()).isInstanceOf(DriverTimeoutException.class);
         assertThat(readRow(orderedSession)).as("row after the late write").isEqualTo("south null");
+    }
+
+    @Test
+    void writeWithATimestampOfTheApplicationDoesNotFollowItsSuccessor() {
+        long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        HeldWrite first = holdWrite(
+                orderedSession,
+                createUpdate("depot = 'north'", "").setQueryTimestamp(micros).setTimeout(Duration.ofSeconds(1)));
+        orderedSession.execute(createUpdate("note = 'south'", "").setQueryTimestamp(micros - 1));
+        first.request().forwardRequest().join();
+
+        assertThat(first.result().exceptionNow()).isInstanceOf(DriverTimeoutException.class);
+        assertThat(readRow(orderedSession)).isEqualTo("null south");
+    }
+
+    @Test
+    void truncationThatTimedOutDoesNotFollowItsSuccessor() {
+        orderedSession.execute(SimpleStatement.newInstance("CREATE TABLE k.notes (id int PRIMARY KEY)")
+                .setTimeout(Duration.ofSeconds(30)));
+        HeldWrite first = holdWrite(
+                orderedSession,
+                SimpleStatement.newInstance("/* north */ TRUNCATE notes").setTimeout(Duration.ofSeconds(1)));
+        orderedSession.execute("INSERT INTO k.notes (id) VALUES (1)");
+        first.request().forwardRequest().join();
+
+        assertThat(first.result().exceptionNow()).isInstanceOf(DriverTimeoutException.class);
+        assertThat(orderedSession.execute("SELECT id FROM k.notes").all()).hasSize(1);
+        orderedSession.execute("TRUNCATE notes");
+        assertThat(orderedSession.execute("SELECT id FROM k.notes").all()).isEmpty();
     }
 
     @Test

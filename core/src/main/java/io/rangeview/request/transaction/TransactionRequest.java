@@ -8,6 +8,7 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a transaction in one range. It is the payload of an {@link EncodedWrite}, and so of a log entry. */
 public sealed interface TransactionRequest extends Encodable {
@@ -21,14 +22,24 @@ public sealed interface TransactionRequest extends Encodable {
     int RENEW_LEASE_TAG = 7;
     int AWAIT_TAG = 8;
     int RESERVE_RANK_TAG = 9;
+    int REFUSE_TAG = 10;
 
     /**
      * Stores a part as an intent, and returns a {@link Vote}. It has its own {@link WriteKind} instead of a tag.
      *
      * @param startMicros the coordinator's cluster time, or 0 if it has none
      * @param write has conditions, possibly none, if any part of the transaction has
+     * @param order null before feature version 7
      */
-    record Prepare(PartId partId, long startMicros, PartitionWrite write) implements TransactionRequest {
+    record Prepare(
+            PartId partId,
+            long startMicros,
+            PartitionWrite write,
+            @Nullable PartOrder order) implements TransactionRequest {
+        public Prepare(PartId partId, long startMicros, PartitionWrite write) {
+            this(partId, startMicros, write, null);
+        }
+
         @Override
         public EncodedWrite toEncodedWrite() {
             return new EncodedWrite(WriteKind.PREPARE, write.schemaVersion(), toBytes(), write.conditions() != null);
@@ -39,6 +50,9 @@ public sealed interface TransactionRequest extends Encodable {
             write.writeTo(writer);
             partId.writeTo(writer);
             writer.writeLong(startMicros);
+            if (order != null) {
+                order.writeTo(writer);
+            }
         }
     }
 
@@ -64,7 +78,7 @@ public sealed interface TransactionRequest extends Encodable {
         }
     }
 
-    /** Tells a part its final rank, and returns a {@link Vote}. A part with conditions votes once it has tested them. */
+    /** Tells a part its final rank, and returns a {@link Vote}. A part with conditions votes once it has tested them, and another once its {@link PartOrder#awaitedParts} are gone. */
     record Confirm(PartId partId, Position position) implements TransactionRequest {
         @Override
         public void writeTo(ByteWriter writer) {
@@ -98,6 +112,25 @@ public sealed interface TransactionRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             transactionId.writeTo(writer.writeByte(REJECT_TAG));
             timestamp.writeTo(writer);
+        }
+    }
+
+    /**
+     * Stops all attempts of a batch whose timestamp {@linkplain WriteTimestamp#identifiesWrite identifies} it, before its client is told
+     * that it is not applied. It fails if one may have committed.
+     *
+     * @param homePart part 0, without operations
+     */
+    record Refuse(TransactionId transactionId, PartitionWrite homePart) implements TransactionRequest {
+        @Override
+        public PartId partId() {
+            return transactionId.getHomePart();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            transactionId.writeTo(writer.writeByte(REFUSE_TAG));
+            homePart.writeTo(writer);
         }
     }
 
@@ -168,13 +201,18 @@ public sealed interface TransactionRequest extends Encodable {
     static TransactionRequest readFrom(WriteKind kind, ByteReader reader) {
         if (kind == WriteKind.PREPARE) {
             PartitionWrite write = PartitionWrite.readFrom(reader);
-            return new Prepare(PartId.readFrom(reader), reader.readLong(), write);
+            return new Prepare(
+                    PartId.readFrom(reader),
+                    reader.readLong(),
+                    write,
+                    reader.hasRemaining() ? PartOrder.readFrom(reader) : null);
         }
         int tag = reader.readByte();
         return switch (tag) {
             case CONFIRM_TAG -> new Confirm(PartId.readFrom(reader), Position.readFrom(reader));
             case DECIDE_TAG -> new Decide(Decision.readFrom(reader), WriteTimestamp.readFrom(reader));
             case REJECT_TAG -> new Reject(TransactionId.readFrom(reader), WriteTimestamp.readFrom(reader));
+            case REFUSE_TAG -> new Refuse(TransactionId.readFrom(reader), PartitionWrite.readFrom(reader));
             case COMMIT_TAG -> new Commit(PartId.readFrom(reader), Position.readFrom(reader));
             case ABORT_TAG -> new Abort(PartId.readFrom(reader));
             case RESOLVE_TAG -> new Resolve(TransactionId.readFrom(reader));

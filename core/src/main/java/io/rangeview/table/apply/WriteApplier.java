@@ -21,8 +21,10 @@ import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.entry.BaseTable;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.migration.batchstate.BatchDecision;
 import io.rangeview.table.order.AttemptCheck;
+import io.rangeview.table.order.DecidedAttempts;
 import io.rangeview.table.order.ResendCheck;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.Intent;
@@ -76,6 +78,13 @@ final class WriteApplier {
     @Nullable
     WriteOutcome finishWrite(Command.Write command, WriteResult result) {
         WriteOutcome outcome = storeResult(command, result);
+        RequestException failure = outcome == null ? null : outcome.failure();
+        if (failure != null
+                && failure.getKind() == RequestException.Kind.INVALID
+                && !command.kind().isBatchPart()
+                && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7)) {
+            recordRefusal(new DecidedAttempts(state).describeRefusal(command.write()));
+        }
         blocksResends = outcome != null && resends.blocksResends(command, outcome);
         AttemptMark claimMark = outcome == null ? null : resends.findClaimMark(command, outcome);
         // The claim of a generated key keeps its writer's mark, because it stops only another claim.
@@ -103,6 +112,11 @@ final class WriteApplier {
 
     WriteStages.Context getContext() {
         return context;
+    }
+
+    /** Makes the range retain a result of {@link DecidedAttempts#describeRefusal}. */
+    void recordRefusal(@Nullable RecentWrite refusal) {
+        recentWrite = refusal;
     }
 
     /** States that the current entry succeeds, and rightly edits no row. */

@@ -3,7 +3,9 @@ package io.rangeview.table.recent;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.SessionSequence;
 import io.rangeview.table.changelog.RecentWrite;
+import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +43,7 @@ final class RecentWriteQueue implements Encodable {
     private static final int COMPACTION_DIVISOR = 4;
 
     private final Long2LongHashMap lastAddressByWriter = new Long2LongHashMap(NO_ADDRESS);
+    private final Long2LongHashMap lastAddressBySessionAndPartition = new Long2LongHashMap(NO_ADDRESS);
     private final long[] lastAddressByBucket = new long[BUCKET_COUNT];
     private ByteWriter buffer = new ByteWriter(0);
 
@@ -65,6 +68,10 @@ final class RecentWriteQueue implements Encodable {
         long previousAddress = lastAddressByWriter.put(write.writerId(), address);
         long earlierMicros =
                 previousAddress == NO_ADDRESS ? Long.MIN_VALUE : getLong(previousAddress, MAX_TIMESTAMP_OFFSET);
+        SessionSequence sequence = write.findSequence();
+        if (sequence != null) {
+            lastAddressBySessionAndPartition.put(computeKey(sequence, write.partitionHash()), address);
+        }
         int bucket = getBucket(write.partitionHash());
         buffer.writeInt(0).writeInt(computeLink(address, previousAddress));
         buffer.writeInt(computeLink(address, lastAddressByBucket[bucket]));
@@ -88,6 +95,10 @@ final class RecentWriteQueue implements Encodable {
         RecentWrite write = getFirst();
         if (lastAddressByWriter.get(write.writerId()) == firstAddress) {
             lastAddressByWriter.remove(write.writerId());
+        }
+        SessionSequence sequence = write.findSequence();
+        if (sequence != null) {
+            lastAddressBySessionAndPartition.remove(computeKey(sequence, write.partitionHash()), firstAddress);
         }
         firstAddress += getSize(firstAddress);
         firstWrite = null;
@@ -126,6 +137,13 @@ final class RecentWriteQueue implements Encodable {
             }
         }
         return writes.reversed();
+    }
+
+    /** Returns that of the partition's last write from the session of {@code sequence}. */
+    @Nullable
+    SessionSequence findLastSequence(SessionSequence sequence, long partitionHash) {
+        long address = lastAddressBySessionAndPartition.get(computeKey(sequence, partitionHash));
+        return address == NO_ADDRESS ? null : decodeWrite(address).findSequence();
     }
 
     long getLagMicros(long address) {
@@ -194,6 +212,10 @@ final class RecentWriteQueue implements Encodable {
     private long followLink(long address, int linkOffset) {
         int distance = getInt(address, linkOffset);
         return distance == 0 ? NO_ADDRESS : address - distance;
+    }
+
+    private static long computeKey(SessionSequence sequence, long partitionHash) {
+        return Hashes.combine(sequence.sessionId(), partitionHash);
     }
 
     private static int getBucket(long partitionHash) {

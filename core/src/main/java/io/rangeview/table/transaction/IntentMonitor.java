@@ -370,7 +370,8 @@ public final class IntentMonitor {
     /** A follower acts only for its own reads. A confirmed part waits for others, so it delays nothing by its own fault. */
     private boolean isOverdue(Intent part, boolean isContended, long nowNanos) {
         Progress progress = getProgress(part.index());
-        boolean isAwaited = (progress.delaysRequest || isContended) && part.getStage() != Stage.CONFIRMED;
+        boolean isAwaited =
+                (progress.delaysRequest || isContended) && part.getStage() != Stage.CONFIRMED && !part.awaitsOwnParts();
         return (replica.isLeader() || progress.delaysRequest)
                 && nowNanos - progress.changeNanos
                         >= getTimeoutNanos(part.getPartId().transactionId(), isAwaited);

@@ -117,8 +117,7 @@ public final class IntentTable {
 
     public void addIntent(Intent intent) {
         boolean hasRoom = intervalCount + intent.locks().intervals().size() <= MAX_INTERVAL_COUNT;
-        recordChange(new IntentChange.Add(
-                hasRoom ? intent : intent.withLocks(intent.locks().toSingleInterval())));
+        recordChange(new IntentChange.Add(hasRoom ? intent : intent.toSingleInterval()));
     }
 
     public void updateIntent(Intent intent, Intent.Status status) {

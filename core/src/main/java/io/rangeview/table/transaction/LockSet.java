@@ -60,7 +60,7 @@ public record LockSet(List<KeyRange> intervals) implements Encodable {
         return overlapsLocks(new LockSet(List.of(keys)));
     }
 
-    boolean overlapsLocks(LockSet other) {
+    public boolean overlapsLocks(LockSet other) {
         int index = 0;
         int otherIndex = 0;
         while (index < intervals.size() && otherIndex < other.intervals.size()) {

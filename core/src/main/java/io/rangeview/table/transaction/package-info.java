@@ -16,6 +16,7 @@
  *   <li><b>ReserveRank</b> takes the final rank from the {@link io.rangeview.table.transaction.RankSequencer}.
  *   <li><b>Confirm</b> tells the final rank to the parts that voted for a lower one, and to all if there are conditions. Such a part
  *       waits until no part of a lower rank overlaps it, and only then tests its conditions, limits and write order.
+ *   <li>A part without conditions gets up to two more confirmations, which wait for undecided parts of its client (below).
  *   <li><b>Decide</b> logs the decision in the home range. That is the commit point. It fails if the intent of part 0 is gone.
  *   <li><b>Commit</b> passes the decision to each part. Once all are applied, the client gets its answer.
  *   <li><b>Forget</b> removes the decision.
@@ -43,6 +44,7 @@
  *   <li>T6. A transaction commits only once all that precede it, also through others, have all their intents. So a read that starts
  *       after it was seen waits for those. One without a reserved rank follows only committed ones. One with a lower reserved rank had
  *       asked for it by then, and so had finished its prepares and its await. A part that passes a stalled one precedes it.
+ *   <li>T7. A batch replaces nothing that has followed a later write of its client, and loses only to its client's later writes.
  * </ul>
  *
  * <h2>Other work</h2>
@@ -55,9 +57,20 @@
  *
  * <h2>A client's order</h2>
  *
- * If a later write of the same client precedes a part, its vote names the time of that write. The whole transaction then belongs
- * before the earliest such time, so that in every partition it replaces nothing that was written since. If a condition has read
- * its cells since, that past cannot change, and the transaction takes effect at its rank instead.
+ * A batch is <i>late</i> if a later write of its client precedes one of its parts in a row. A <i>foreign</i> write is one of another client, or
+ * one with conditions. Each part votes whether it is late, and names the last foreign write that it follows ({@link
+ * io.rangeview.request.transaction.OrderVote}).
+ *
+ * <ul>
+ *   <li>Every batch takes effect at its rank. A late one counts as preceding its overtake, so it commits only if all foreign writes that it
+ *       follows are older than its issue, by more than clocks may differ. Otherwise it waits for its client's lower parts to be decided,
+ *       omits the parts that they overwrite, and is refused if that does not suffice.
+ *   <li>A client's earlier batches on the same rows must then precede the overtake too. So each batch inherits their last foreign write, and
+ *       waits for those that are undecided and may not have reported it.
+ *   <li>With the client jar, a duplicate commits without effect. <b>Refuse</b> records an {@code Invalid} in the home range, and so stops all other attempts.
+ * </ul>
+ *
+ * <p>A transaction that starts before feature version 7 is backdated to its overtake instead, unless a condition has read its cells since.
  *
  * <h2>Failures</h2>
  *

@@ -52,6 +52,7 @@ final class ClusterSimulation {
     private final @Nullable TransactionClients transactionClients;
     private final @Nullable IndexClients indexClients;
     private final @Nullable CounterClients counterClients;
+    private final @Nullable PipelineClients pipelineClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -73,6 +74,7 @@ final class ClusterSimulation {
         this.clients = new Clients(cluster);
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
+        this.pipelineClients = workload == Workload.PIPELINES ? new PipelineClients(cluster, clients) : null;
         this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
@@ -148,6 +150,11 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             counterClients.start();
         }
+        if (pipelineClients != null) {
+            operator.changeSchema(PipelineClients::addTable);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            pipelineClients.start();
+        }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -208,6 +215,9 @@ final class ClusterSimulation {
         if (counterClients != null) {
             counterClients.stop();
         }
+        if (pipelineClients != null) {
+            pipelineClients.stop();
+        }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -227,6 +237,10 @@ final class ClusterSimulation {
         }
         if (counterClients != null) {
             counterClients.checkAllSums();
+            checkAllRequestsAnswered();
+        }
+        if (pipelineClients != null && scenario != Scenario.OVERRIDE) {
+            pipelineClients.checkEpisodes();
             checkAllRequestsAnswered();
         }
         StoredRows.addToHistory(cluster);

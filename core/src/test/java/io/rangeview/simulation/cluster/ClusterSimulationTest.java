@@ -100,6 +100,15 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKeys("counter_increment", "counter_read");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CRASHES", "NETWORK", "TIMING"})
+    void keepsTheOrderOfPipelinedWrites(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.PIPELINES, scenario.ordinal());
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKeys("checked_episode", "refused_late_write");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

@@ -15,5 +15,7 @@ enum Workload {
     /** The same, and the {@link StreamClients}. */
     STREAM,
     /** As {@link #TRANSACTIONS}, with a continuous backup that is restored at random times. */
-    ARCHIVE
+    ARCHIVE,
+    /** As {@link #SHIPMENTS}, and the {@link PipelineClients}. */
+    PIPELINES
 }

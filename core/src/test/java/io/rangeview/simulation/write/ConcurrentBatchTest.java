@@ -125,7 +125,7 @@ final class ConcurrentBatchTest {
     }
 
     @Test
-    void delayedBatchThatLosesInOnePartitionLosesInAll() {
+    void delayedBatchThatWouldLoseToAnotherClientIsAppliedNowhere() {
         List<PartitionWrite> delayedBatch = createBatch(1, INSERTION, INSERTION);
         WriteTimestamp laterTimestamp = delayedBatch.getFirst().timestamp().withMicros(2);
         List<PartitionWrite> laterBatch = createBatch(2, DELETION, DELETION, DELETION).stream()
@@ -135,8 +135,12 @@ final class ConcurrentBatchTest {
         cluster.callNode(0, node -> node.getDatabase().writeBatch(laterBatch));
         cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(3, DELETION, DELETION)));
 
-        cluster.callNode(2, node -> node.getDatabase().writeBatch(delayedBatch));
+        Throwable failure = cluster.callNode(
+                2, node -> node.getDatabase().writeBatch(delayedBatch).handle((_, cause) -> cause));
 
+        assertThat(failure)
+                .cause()
+                .hasMessageStartingWith("The batch was not applied: a later write of the same client");
         assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
     }
 

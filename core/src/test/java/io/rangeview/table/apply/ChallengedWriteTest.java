@@ -194,6 +194,15 @@ final class ChallengedWriteTest {
     }
 
     @Test
+    void declaredAttemptIsChallengedAfterATruncationHoweverShortItsDelay() {
+        WriteTimestamp timestamp = createRetry(Declaration.MONOTONIC, range.getNowMicros());
+        truncateTable();
+
+        assertThat(write(timestamp, NORTH)).isEqualTo(Answer.CHALLENGED);
+        assertThat(write(confirm(timestamp), NORTH)).isEqualTo(Answer.APPLIED);
+    }
+
+    @Test
     void writesAfterATruncationAndDeliberateTimestampsAreNotChallenged() {
         write(createArrival(WRITER, NOW_MICROS), NORTH);
         write(createArrival(WRITER, Long.MAX_VALUE / 2), update(2, DEPOT, "future"));
@@ -373,9 +382,11 @@ final class ChallengedWriteTest {
         range.advanceTime(Duration.ofSeconds(10));
         WriteTimestamp retry = createRetry(Declaration.MONOTONIC, NOW_MICROS);
 
+        // Without the records, only the times of two clocks would tell that the other write has followed the overtake.
         assertThat(write(retry, NORTH, update(2, DEPOT, "north"), update(3, DEPOT, "north")))
-                .isEqualTo(Answer.APPLIED);
-        assertThat(range.readRows(DEPOT)).containsExactly("south", "other", "north");
+                .isEqualTo(isEvicted ? Answer.TIMEOUT : Answer.APPLIED);
+        assertThat(range.readRows(DEPOT))
+                .isEqualTo(isEvicted ? List.of("south", "other") : List.of("south", "other", "north"));
     }
 
     @Test

@@ -17,7 +17,12 @@ final class WrappedOriginTest {
     void copyLosesToARecentWriteButNotToAnOldOneWithTheSameOrigin() {
         long readMicros = NOW_MICROS - 2 * MINUTE_MICROS;
         WriteOrder copy = new WriteOrder(
-                WriteTimestamp.ofExplicit(readMicros), NOW_MICROS, WriteOrder.Refusals.NONE, Overtake.NONE, readMicros);
+                WriteTimestamp.ofExplicit(readMicros),
+                NOW_MICROS,
+                WriteOrder.Refusals.NONE,
+                Overtake.NONE,
+                readMicros,
+                null);
         long logMicros = NOW_MICROS - MINUTE_MICROS;
         long origin = StampOrigin.createOrigin(7, logMicros - PERIOD_MICROS);
 

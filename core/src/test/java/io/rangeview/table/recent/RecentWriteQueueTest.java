@@ -90,6 +90,7 @@ class RecentWriteQueueTest {
                 nowMicros,
                 random.nextBoolean(),
                 rows,
+                null,
                 null);
     }
 }

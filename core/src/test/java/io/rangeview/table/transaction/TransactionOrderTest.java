@@ -14,14 +14,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -111,13 +112,14 @@ final class TransactionOrderTest {
     }
 
     @Test
-    void overtakenBatchTakesEffectAfterAConditionThatHasNotSeenIt() {
-        startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+    void overtakenBatchIsRefusedAfterAConditionThatHasNotSeenIt() {
+        var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         ranges.write(setDepot(0, createTimestamp(CLIENT, 1), "later"));
         assertThat(ranges.write(requireDepot(setDepot(1, "conditional"), null))).isCompletedWithValue(null);
         ranges.deliverAll();
 
-        assertThat(readDepots()).containsExactly("overtaken", "overtaken");
+        assertRefused(result);
+        assertThat(readDepots()).containsExactly("later", "conditional");
     }
 
     @Test
@@ -132,7 +134,6 @@ final class TransactionOrderTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[result of the earlier batch]")
     void batchIsRefusedAfterItsClientsLaterConditionHasFailedWithoutIt() {
         var result = ranges.startTransaction(
                 setDepot(0, createTimestamp(CLIENT, 0), "batch"), setDepot(1, createTimestamp(CLIENT, 0), "batch"));
@@ -172,25 +173,32 @@ final class TransactionOrderTest {
         assertThat(failedSeeds).isEmpty();
     }
 
-    @Test
-    void overtakenBatchReplacesWhatPrecededItsClientsLaterOneInTheSamePartition() {
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void overtakenBatchReplacesOnlyWhatCertainlyPrecededItInItsOvertakesPartition(int pauseSeconds) {
         ranges.coordinatorOffsetMicros = 20_000;
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 0, 3);
         ranges.deliverAll();
+        ranges.runFor(Duration.ofSeconds(pauseSeconds), _ -> true);
         ranges.coordinatorOffsetMicros = 0;
-        startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+        var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         WriteTimestamp timestamp = createTimestamp(CLIENT, 0);
         ranges.startTransaction(
                 createWrite(0, timestamp, update(STOP, NOTE, "later")), setDepot(2, timestamp, "later"));
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        assertThat(readDepots()).containsExactly("overtaken", "overtaken");
+        if (pauseSeconds == 0) {
+            assertRefused(result);
+            assertThat(readDepots()).containsExactly("acknowledged", null);
+        } else {
+            assertThat(result).isCompleted();
+            assertThat(readDepots()).containsExactly("overtaken", "overtaken");
+        }
     }
 
-    /** The seed backdates a batch to the provisional time of an unconfirmed part. */
+    /** In this seed, the overtake is a part that has only a provisional rank. */
     @Test
-    @ExpectedFailure(message = "[whether a serial order exists]")
     void batchThatAnUnconfirmedOneOvertakesKeepsASerialOrder() {
         assertThat(isInterleavingSerial(new Random(5074), 5, 2, 20_000))
                 .as("whether a serial order exists")
@@ -203,20 +211,22 @@ final class TransactionOrderTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedFailure(message = "[depot after both batches]")
-    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOne() {
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOneOrIsRefused(int pauseSeconds) {
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 1, 3);
         ranges.deliverAll();
+        ranges.runFor(Duration.ofSeconds(pauseSeconds), _ -> true);
         ranges.coordinatorOffsetMicros = -20_000;
-        startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+        var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         startBatch(createTimestamp(CLIENT, 0), "later", 0, 2);
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        assertThat(ranges.readValue(1, STOP, DEPOT))
-                .as("depot after both batches")
-                .isEqualTo("overtaken");
+        if (pauseSeconds == 0) {
+            assertRefused(result);
+        }
+        assertThat(readDepots()).containsExactly("later", pauseSeconds == 0 ? "acknowledged" : "overtaken");
     }
 
     private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
@@ -236,7 +246,18 @@ final class TransactionOrderTest {
                 cluster.deliverRandomMessage(random);
             }
         }
-        assertThat(results).allSatisfy(result -> assertThat(result).isCompleted());
+        List<Batch> appliedBatches = new ArrayList<>();
+        for (int index = 0; index < batchCount; index++) {
+            // Only a client with several batches can overtake itself, and only another client can make that fail.
+            if (clientCount > 1
+                    && clientCount < batchCount
+                    && results.get(index).isCompletedExceptionally()) {
+                assertRefused(results.get(index));
+            } else {
+                assertThat(results.get(index)).isCompleted();
+                appliedBatches.add(batches.get(index));
+            }
+        }
         cluster.assertNothingIsUnfinished();
         Map<String, String> values = new TreeMap<>();
         for (Batch batch : batches) {
@@ -244,7 +265,8 @@ final class TransactionOrderTest {
                     .forEach((range, columns) -> columns.forEach(
                             column -> values.put(range + "." + column, cluster.readValue(range, STOP, column))));
         }
-        return hasSerialOrder(batches, Map.of(), values);
+        values.values().removeIf(Objects::isNull);
+        return hasSerialOrder(appliedBatches, Map.of(), values);
     }
 
     /** Tries each order of {@code batches} in which a client's batches follow each other wherever they share a cell. */
@@ -303,8 +325,16 @@ final class TransactionOrderTest {
         return WriteTimestamp.ofDriver(ranges.getNowMicros() + offsetMicros, client);
     }
 
-    private void startBatch(WriteTimestamp timestamp, String depot, int firstRange, int secondRange) {
-        ranges.startTransaction(setDepot(firstRange, timestamp, depot), setDepot(secondRange, timestamp, depot));
+    private static void assertRefused(CompletableFuture<?> result) {
+        assertThat(TransactionAttempt.getCause(result.exceptionNow()))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.INVALID));
+    }
+
+    private CompletableFuture<ConditionalBatchResult> startBatch(
+            WriteTimestamp timestamp, String depot, int firstRange, int secondRange) {
+        return ranges.startTransaction(setDepot(firstRange, timestamp, depot), setDepot(secondRange, timestamp, depot));
     }
 
     private List<String> readDepots() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.request.Attempt;
 import io.rangeview.request.IssueTime;
 import io.rangeview.schema.Schema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspectedPauseMicros how far the driver timestamp is ahead of this node's time while no peer confirms that time, or 0
  * @param attempt null without a driver timestamp
  * @param earlierSchema for a confirmed attempt, the schema at its challenge. Otherwise one from a few seconds before its arrival
+ * @param fencedTableNames the qualified names of tables for which an earlier {@code TRUNCATE} of its ordered session has an unknown outcome
  */
 public record RequestOrigin(
         IssueTime issueTime,
@@ -22,7 +24,8 @@ public record RequestOrigin(
         long connectionMicros,
         long suspectedPauseMicros,
         @Nullable Attempt attempt,
-        Schema earlierSchema) {
+        Schema earlierSchema,
+        List<String> fencedTableNames) {
     /** The origin of a request without a driver timestamp. */
     public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0, 0);
 
@@ -30,13 +33,25 @@ public record RequestOrigin(
         this(issueTime, requestHash, connectionMicros, 0, null, Schema.EMPTY);
     }
 
+    public RequestOrigin(
+            IssueTime issueTime,
+            long requestHash,
+            long connectionMicros,
+            long suspectedPauseMicros,
+            @Nullable Attempt attempt,
+            Schema earlierSchema) {
+        this(issueTime, requestHash, connectionMicros, suspectedPauseMicros, attempt, earlierSchema, List.of());
+    }
+
     public RequestOrigin withSuspectedPause(long pauseMicros) {
-        return new RequestOrigin(issueTime, requestHash, connectionMicros, pauseMicros, attempt, earlierSchema);
+        return new RequestOrigin(
+                issueTime, requestHash, connectionMicros, pauseMicros, attempt, earlierSchema, fencedTableNames);
     }
 
     /** Returns the origin of the resend that answers a challenge. It requires an {@link #attempt}. */
     public RequestOrigin toConfirmed(long challengeMicros, Schema challengeSchema) {
         Attempt awaitedAttempt = requireNonNull(attempt).withConfirmation(Attempt.Confirmation.AWAITED);
-        return new RequestOrigin(issueTime, requestHash, challengeMicros, 0, awaitedAttempt, challengeSchema);
+        return new RequestOrigin(
+                issueTime, requestHash, challengeMicros, 0, awaitedAttempt, challengeSchema, fencedTableNames);
     }
 }

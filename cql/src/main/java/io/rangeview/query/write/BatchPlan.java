@@ -135,7 +135,10 @@ public final class BatchPlan implements Plan {
         }
         List<PartitionWrite> partitionWrites = mutations.createWrites(
                 execution.schemaVersion(),
-                hasIncrements ? WriteTimestamp.NONE : using.evaluateTimestamp(execution),
+                hasIncrements
+                        ? WriteTimestamp.NONE.withAttempt(
+                                execution.client().origin().attempt())
+                        : using.evaluateTimestamp(execution),
                 conditionalWriter);
         return new ResendGuard(execution, writes, scopes)
                 .sendWrites(

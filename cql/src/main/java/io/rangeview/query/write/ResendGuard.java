@@ -50,6 +50,15 @@ record ResendGuard(
     /** Passes the {@code writes} of the statements to {@code sender}, with hashes if the driver resends. */
     CompletableFuture<QueryResult> sendWrites(
             List<PartitionWrite> plannedWrites, Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
+        RequestOrigin origin = execution.client().origin();
+        return origin.attempt() == null || origin.fencedTableNames().isEmpty()
+                ? sendHashedWrites(plannedWrites, sender)
+                : TruncationFence.commitFences(execution, origin.attempt(), tableNamesById.keySet())
+                        .thenCompose(_ -> sendHashedWrites(plannedWrites, sender));
+    }
+
+    private CompletableFuture<QueryResult> sendHashedWrites(
+            List<PartitionWrite> plannedWrites, Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
         List<PartitionWrite> writes = hasChangedTable() ? markDoubtful(plannedWrites) : plannedWrites;
         if (getRequestHash() == 0 || writes.isEmpty()) {
             return sender.apply(writes);
@@ -77,7 +86,15 @@ record ResendGuard(
             Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
         Attempt attempt = execution.client().origin().attempt();
         if (attempt != null && attempt.isConfirmed()) {
-            return sender.apply(writes);
+            // A challenge after a truncation has left no hash, and a broken connection may still cause a resend.
+            return execution
+                    .database()
+                    .write(createClaim(
+                            writes.getFirst().tableId(), writes.getFirst().partitionKey(), null))
+                    .exceptionallyCompose(failure -> isKnownHash(Failures.getCause(failure))
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(failure))
+                    .thenCompose(_ -> sender.apply(writes));
         }
         PartitionWrite claim = generatedKeyClaim == null && writes.size() > 1
                 ? createClaim(writes.getFirst().tableId(), writes.getFirst().partitionKey(), null)
@@ -89,6 +106,11 @@ record ResendGuard(
                 RequestException.hasCode(Failures.getCause(failure), RequestException.Code.EARLIER_ATTEMPT)
                         ? RequestException.createChallenge("it may be the resend of an applied increment")
                         : failure));
+    }
+
+    private static boolean isKnownHash(Throwable failure) {
+        return RequestException.hasCode(failure, RequestException.Code.EARLIER_ATTEMPT)
+                || RequestException.hasCode(failure, RequestException.Code.PENDING_ATTEMPT);
     }
 
     private List<PartitionWrite> addResendHashes(List<PartitionWrite> writes) {

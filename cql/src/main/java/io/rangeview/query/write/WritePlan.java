@@ -46,8 +46,9 @@ public final class WritePlan implements Plan {
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         List<CompiledWrite.Mutation> mutations = write.evaluateMutations(execution.scope());
-        WriteTimestamp timestamp =
-                write.hasIncrements() ? WriteTimestamp.NONE : write.using().evaluateTimestamp(execution);
+        WriteTimestamp timestamp = write.hasIncrements()
+                ? WriteTimestamp.NONE.withAttempt(execution.client().origin().attempt())
+                : write.using().evaluateTimestamp(execution);
         List<PartitionWrite> writes = new ArrayList<>(mutations.size());
         long byteCount = 0;
         for (CompiledWrite.Mutation mutation : mutations) {

@@ -1,0 +1,138 @@
+package io.rangeview.table.transaction;
+
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.transaction.OrderVote;
+import io.rangeview.request.transaction.PartOrder;
+import io.rangeview.request.transaction.PartOrder.OwnParts;
+import io.rangeview.table.row.Hashes;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from the {@link OrderVote}s of one attempt whether its transaction keeps its client's order (T7). Thread-safe. */
+final class OrderVotes {
+    private final long rowSetHash;
+    private final boolean hasResendHash;
+    private final long earliestIssueMicros;
+    private final OrderVote[] votesByPart;
+
+    OrderVotes(List<PartitionWrite> parts) {
+        this.rowSetHash = parts.stream().mapToLong(OrderVotes::hashRows).sum();
+        this.hasResendHash = parts.getFirst().resendHash() != 0;
+        this.earliestIssueMicros = parts.getFirst().timestamp().getEarliestIssueMicros();
+        this.votesByPart = new OrderVote[parts.size()];
+        Arrays.fill(votesByPart, OrderVote.NONE);
+    }
+
+    /** An earlier vote still counts for the writes that the part's range may have evicted since. */
+    synchronized void addVote(int partIndex, OrderVote vote) {
+        OrderVote earlier = votesByPart[partIndex];
+        votesByPart[partIndex] = new OrderVote(
+                vote.flags() | (vote.hasFlag(OrderVote.HAS_EVICTED_SUCCESSOR) ? earlier.flags() : 0),
+                Math.max(vote.foreignMicros(), earlier.foreignMicros()),
+                Math.max(vote.conditionMicros(), earlier.conditionMicros()),
+                vote.pendingParts());
+    }
+
+    /** Returns the parts that must vote again once none of {@code awaitedParts} precedes them. */
+    synchronized List<Integer> listWaitingParts(OwnParts awaitedParts) {
+        boolean mayChangeOutcome = awaitedParts == OwnParts.UNRESOLVED
+                || hasFlag(OrderVote.MAY_BE_DUPLICATE)
+                || mayFollowOvertake(new BitSet(0));
+        BitSet omittedIndexes = selectOmittedParts();
+        if (!mayChangeOutcome || (omittedIndexes.cardinality() == votesByPart.length && findRefusal() == null)) {
+            return List.of();
+        }
+        return IntStream.range(0, votesByPart.length)
+                .filter(index -> votesByPart[index].pendingParts().compareTo(awaitedParts) >= 0)
+                .boxed()
+                .toList();
+    }
+
+    PartOrder createInitialOrder() {
+        return new PartOrder(rowSetHash, hasResendHash, 0, false, OwnParts.NONE, new BitSet(0));
+    }
+
+    /** Once no other part is unresolved, a waiting part can pass on all that the transaction follows, so a hot row forms no chain of waits. */
+    synchronized PartOrder createWaitOrder(OwnParts awaitedParts, int waitingPartCount) {
+        boolean isFinal = awaitedParts == OwnParts.UNDECIDED || waitingPartCount == 1;
+        return new PartOrder(
+                rowSetHash, hasResendHash, findForeignMicros(new BitSet(0)), isFinal, awaitedParts, new BitSet(0));
+    }
+
+    synchronized PartOrder createCommitOrder() {
+        BitSet omittedIndexes = selectOmittedParts();
+        return new PartOrder(
+                rowSetHash, hasResendHash, findForeignMicros(omittedIndexes), true, OwnParts.NONE, omittedIndexes);
+    }
+
+    synchronized @Nullable RequestException findRefusal() {
+        if (hasFlag(OrderVote.IS_DUPLICATE) || !mayFollowOvertake(selectOmittedParts())) {
+            return null;
+        }
+        return hasFlag(OrderVote.MAY_BE_DUPLICATE)
+                ? RequestException.createEarlierAttempt()
+                : new RequestException(
+                        RequestException.Kind.INVALID,
+                        "The batch was not applied: a later write of the same client reached one of its rows first, and"
+                                + " another client or a condition may have used its rows since. Retry to replace the stored values");
+    }
+
+    /** An overwritten part loses to its client's stamps by itself, unless a foreign write has replaced those. */
+    private BitSet selectOmittedParts() {
+        BitSet indexes = new BitSet(0);
+        boolean isDuplicate = hasFlag(OrderVote.IS_DUPLICATE);
+        if (isDuplicate || mayFollowOvertake(indexes)) {
+            for (int index = 0; index < votesByPart.length; index++) {
+                indexes.set(index, isDuplicate || votesByPart[index].hasFlag(OrderVote.IS_OVERWRITTEN));
+            }
+        }
+        return indexes;
+    }
+
+    /** Returns whether the transaction is late, and follows a foreign write that may have followed its overtake. */
+    private boolean mayFollowOvertake(BitSet omittedIndexes) {
+        return hasFlag(OrderVote.IS_LATE) && findForeignMicros(omittedIndexes) >= earliestIssueMicros;
+    }
+
+    private long findForeignMicros(BitSet omittedIndexes) {
+        long micros = 0;
+        for (int index = 0; index < votesByPart.length; index++) {
+            OrderVote vote = votesByPart[index];
+            micros = Math.max(
+                    micros, Math.max(vote.conditionMicros(), omittedIndexes.get(index) ? 0 : vote.foreignMicros()));
+        }
+        return micros;
+    }
+
+    private boolean hasFlag(int flag) {
+        return Arrays.stream(votesByPart).anyMatch(vote -> vote.hasFlag(flag));
+    }
+
+    private static long hashRows(PartitionWrite part) {
+        long partitionHash = Hashes.combine(part.tableId(), part.computeToken());
+        return part.operations().stream()
+                .mapToLong(operation -> Hashes.combine(partitionHash, hashRows(operation)))
+                .distinct()
+                .sum();
+    }
+
+    private static long hashRows(RowOperation operation) {
+        return switch (operation) {
+            case RowOperation.Upsert upsert -> hashKey(upsert.clustering());
+            case RowOperation.DeleteRow deletion ->
+                deletion.clustering().isEmpty() ? -1 : hashKey(deletion.clustering());
+            case RowOperation.DeleteRange deletion ->
+                Hashes.hashBytes(deletion.keys().toBytes());
+            case RowOperation.Timestamped statement -> hashRows(statement.operation());
+        };
+    }
+
+    private static long hashKey(List<byte[]> values) {
+        return values.stream().mapToLong(Hashes::hashBytes).reduce(0, Hashes::combine);
+    }
+}

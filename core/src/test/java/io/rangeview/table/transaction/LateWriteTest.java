@@ -1,0 +1,376 @@
+package io.rangeview.table.transaction;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOTE;
+import static io.rangeview.table.apply.TestRange.update;
+import static io.rangeview.table.transaction.TestWrites.STOP;
+import static io.rangeview.table.transaction.TestWrites.createWrite;
+import static io.rangeview.table.transaction.TestWrites.isInRange;
+import static io.rangeview.table.transaction.TestWrites.isOfAttempt;
+import static io.rangeview.table.transaction.TestWrites.isRequest;
+import static io.rangeview.table.transaction.TestWrites.requireDepot;
+import static io.rangeview.table.transaction.TestWrites.setDepot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.Attempt;
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.SessionSequence;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.transaction.TransactionRequest.Decide;
+import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import io.rangeview.schema.Values;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One history for each rule of write order. All clients declare their timestamps, as the client jar does. */
+final class LateWriteTest {
+    private static final long CLIENT = 5;
+    private static final long OTHER_CLIENT = 6;
+
+    private enum Answer {
+        SUCCESS,
+        INVALID,
+        TIMEOUT,
+        CHALLENGE
+    }
+
+    private final ScriptedRanges ranges = new ScriptedRanges();
+
+    @Test
+    void lateWriteDoesNotRestoreARowThatWasDeletedAfterItsOvertakeInOtherCells() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(createWrite(
+                0, issueTimestamp(OTHER_CLIENT), new RowOperation.DeleteRow(List.of(Values.encodeInt(STOP)))));
+
+        assertThat(getAnswer(ranges.write(setDepot(0, late, "late")))).isEqualTo(Answer.SUCCESS);
+        assertThat(readDepot(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fast coordinator", "fast leader", "USING TIMESTAMP", "duplicate"})
+    void lateWriteReplacesAWriteThatPrecedesItsOvertakeWhateverItsTime(String cause) {
+        WriteTimestamp earlier = cause.equals("USING TIMESTAMP")
+                ? WriteTimestamp.ofExplicit(ranges.getNowMicros() + 1_000_000)
+                : WriteTimestamp.ofDriver(ranges.getNowMicros(), OTHER_CLIENT);
+        ranges.coordinatorOffsetMicros = cause.equals("fast coordinator") ? 100_000 : 0;
+        ranges.leaderOffsetsMicros[0] = cause.equals("fast leader") ? 100_000 : 0;
+        runBatch(setDepot(0, earlier, "earlier"), setDepot(1, earlier, "earlier"));
+        ranges.leaderOffsetsMicros[0] = 0;
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        if (cause.equals("duplicate")) {
+            ranges.write(setDepot(0, earlier, "earlier"));
+        }
+
+        var result = ranges.write(createWrite(0, late, update(STOP, DEPOT, "late"), update(STOP, NOTE, "late")));
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.SUCCESS);
+        assertThat(List.of(readDepot(0), ranges.readValue(0, STOP, NOTE))).containsExactly("late", "later");
+    }
+
+    @Test
+    void lateWriteIsRefusedAfterAWriteWithUsingTimestamp() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(0, WriteTimestamp.ofExplicit(ranges.getNowMicros()), "explicit"));
+
+        assertThat(getAnswer(ranges.write(setDepot(0, late, "late")))).isEqualTo(Answer.INVALID);
+        assertThat(readDepot(0)).isEqualTo("explicit");
+    }
+
+    @Test
+    void lateWriteIsRefusedIfItsClientsEarlierWriteHasReplacedHalfOfAnotherClients() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        WriteTimestamp second = issueTimestamp(CLIENT);
+        ranges.write(createWrite(0, issueTimestamp(CLIENT), update(2, DEPOT, "third")));
+        ranges.write(createWrite(
+                0, issueTimestamp(OTHER_CLIENT), update(STOP, DEPOT, "other"), update(STOP, NOTE, "other")));
+        ranges.write(setDepot(0, first, "first"));
+
+        var result = ranges.write(createWrite(
+                0, second, update(STOP, DEPOT, "second"), update(STOP, NOTE, "second"), update(2, DEPOT, "second")));
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
+    }
+
+    @Test
+    void lateWriteOfSeveralRowsIsRefusedIfABatchMayTakeItBeforeAnotherClientsWrite() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        WriteTimestamp second = issueTimestamp(CLIENT);
+        WriteTimestamp third = issueTimestamp(CLIENT);
+        ranges.write(setDepot(2, issueTimestamp(CLIENT), "fourth"));
+        ranges.write(createWrite(0, issueTimestamp(OTHER_CLIENT), update(2, DEPOT, "other")));
+        runBatch(setDepot(0, second, "second"), setDepot(1, second, "second"));
+        assertThat(runBatch(setDepot(1, third, "third"), setNote(2, third, "third")))
+                .isEqualTo(Answer.SUCCESS);
+
+        var result = ranges.write(createWrite(0, first, update(STOP, NOTE, "first"), update(2, DEPOT, "first")));
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
+    }
+
+    @Test
+    void lateWriteIsRefusedAfterAnotherClientsWriteOfUnknownPosition() {
+        WriteTimestamp delayed = WriteTimestamp.ofDriver(ranges.getNowMicros(), OTHER_CLIENT);
+        ranges.write(setDepot(0, delayed, "earlier"));
+        ranges.evictRecentWrites(0);
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(0, delayed, "earlier"));
+
+        assertThat(getAnswer(ranges.write(setDepot(0, late, "late")))).isEqualTo(Answer.INVALID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateBatchIsRefusedIfAnotherClientHasWrittenItsOtherPartition(boolean isEvicted) {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(1, issueTimestamp(OTHER_CLIENT), "other"));
+        if (isEvicted) {
+            ranges.evictRecentWrites(0);
+            ranges.evictRecentWrites(1);
+        }
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(isEvicted ? Answer.TIMEOUT : Answer.INVALID);
+        assertThat(List.of(readDepot(0), readDepot(1))).containsExactly("later", "other");
+    }
+
+    @Test
+    void lateBatchOmitsAPartThatItsClientHasOverwritten() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(List.of(readDepot(0), readDepot(1))).containsExactly("other", "late");
+    }
+
+    @Test
+    void lateBatchIgnoresAnEvictedConditionOfAnotherPartition() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
+        PartitionWrite unrelated = requireDepot(setDepot(1, "unrelated"), null);
+        ranges.write(new PartitionWrite(
+                        unrelated.tableId(),
+                        1,
+                        ScriptedRanges.getPartitionKey(1, 2),
+                        unrelated.operations(),
+                        WriteTimestamp.NONE,
+                        false)
+                .withConditions(unrelated.conditions()));
+        ranges.evictRecentWrites(1);
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(List.of(readDepot(0), readDepot(1))).containsExactly("later", "late");
+    }
+
+    /** The other client's batch follows the fourth write, and precedes the first batch. No partition has more than two of them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"applied", "undecided", "evicted"})
+    void lateBatchIsRefusedIfItsClientsEarlierBatchesFollowAnotherClient(String firstBatchState) {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        WriteTimestamp second = issueTimestamp(CLIENT);
+        WriteTimestamp third = issueTimestamp(CLIENT);
+        ranges.write(setDepot(3, issueTimestamp(CLIENT), "fourth"));
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        runBatch(setDepot(3, other, "other"), setDepot(0, other, "other"));
+        ranges.startTransaction(setDepot(0, first, "first"), setDepot(1, first, "first"));
+        ranges.deliverAll(isRequest(Decide.class).negate().or(_ -> !firstBatchState.equals("undecided")));
+        ranges.confirmOptimisticParts();
+        ranges.startTransaction(setDepot(1, second, "second"), setDepot(2, second, "second"));
+        ranges.deliverAll(isOfAttempt(2));
+        if (firstBatchState.equals("evicted")) {
+            ranges.evictRecentWrites(2);
+        }
+
+        var result = ranges.startTransaction(setDepot(2, third, "third"), setDepot(3, third, "third"));
+        ranges.deliverAll(isOfAttempt(1).negate());
+        ranges.deliverAll();
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
+        assertThat(List.of(readDepot(0), readDepot(1), readDepot(2), readDepot(3)))
+                .containsExactly("first", "second", "second", "other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesOnAHotRowOrOnEqualRowsDoNotAwaitEachOthersDecisions(boolean hasEqualRows) {
+        for (int index = 0; index < 10; index++) {
+            WriteTimestamp timestamp = issueTimestamp(CLIENT);
+            ranges.startTransaction(
+                    setDepot(0, timestamp, "hot"),
+                    createWrite(1, timestamp, update(hasEqualRows ? STOP : STOP + index, DEPOT, "other")));
+        }
+
+        int roundCount = 0;
+        for (ranges.deliverAll(isRequest(Decide.class).negate()); !ranges.messages.isEmpty(); roundCount++) {
+            List.copyOf(ranges.messages).forEach(ranges::deliverMessage);
+            ranges.deliverAll(isRequest(Decide.class).negate());
+        }
+
+        assertThat(roundCount).as("rounds of decisions").isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void duplicateOfAnUndecidedBatchHasNoEffect() {
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            results.add(ranges.startTransaction(setDepot(0, timestamp, "first"), setDepot(1, timestamp, "first")));
+        }
+        ranges.deliverAll(isRequest(Prepare.class));
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        ranges.deliverAll(isOfAttempt(0));
+        ranges.startTransaction(setDepot(0, other, "other"), setDepot(1, other, "other"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(results).map(LateWriteTest::getAnswer).containsOnly(Answer.SUCCESS);
+        assertThat(List.of(readDepot(0), readDepot(1))).containsOnly("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void duplicateOfAFailedConditionalWriteIsNotEvaluatedAgain(boolean isEvicted) {
+        PartitionWrite conditional = requireDepot(setDepot(0, issueTimestamp(CLIENT), "conditional"), "other");
+        assertThat(ranges.write(conditional).join()).isNotNull();
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+        if (isEvicted) {
+            ranges.evictRecentWrites(0);
+        }
+
+        assertThat(getAnswer(ranges.write(conditional))).isEqualTo(isEvicted ? Answer.CHALLENGE : Answer.TIMEOUT);
+        assertThat(readDepot(0)).isEqualTo("other");
+    }
+
+    /** The last write overwrites the part that has caused the refusal. */
+    @Test
+    void duplicateOfARefusedBatchIsNotApplied() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+        assertThat(runBatch(setDepot(1, late, "late"), setDepot(0, late, "late")))
+                .isEqualTo(Answer.INVALID);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "last"));
+
+        assertThat(runBatch(setDepot(1, late, "late"), setDepot(0, late, "late")))
+                .isEqualTo(Answer.TIMEOUT);
+        assertThat(readDepot(1)).isNull();
+    }
+
+    @Test
+    void duplicateOfARefusedWriteIsNotApplied() {
+        PartitionWrite write = setDepot(0, issueTimestamp(CLIENT), "refused");
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setDepot(0, WriteTimestamp.ofExplicit(1), "explicit"));
+        assertThat(getAnswer(ranges.write(write))).isEqualTo(Answer.INVALID);
+
+        assertThat(getAnswer(ranges.write(write))).isEqualTo(Answer.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"retained", "evicted", "prepared"})
+    void writeOfAnOrderedSessionDoesNotFollowItsSuccessorWhateverTheirTimestamps(String successorState) {
+        WriteTimestamp first = issueOrderedTimestamp(WriteTimestamp.ofExplicit(2));
+        WriteTimestamp second = issueOrderedTimestamp(WriteTimestamp.ofExplicit(1));
+        ranges.startTransaction(createWrite(0, second, update(2, DEPOT, "second")), setDepot(2, second, "second"));
+        ranges.deliverAll(isInRange(0).or(_ -> !successorState.equals("prepared")));
+        if (successorState.equals("evicted")) {
+            ranges.evictRecentWrites(0);
+        }
+
+        assertThat(runBatch(setDepot(1, first, "first"), setDepot(0, first, "first")))
+                .isEqualTo(successorState.equals("evicted") ? Answer.CHALLENGE : Answer.TIMEOUT);
+        assertThat(readDepot(1)).isNull();
+    }
+
+    @Test
+    void batchOfAnOrderedSessionIsNotRaisedAboveItsSuccessor() {
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        ranges.startTransaction(setDepot(1, other, "other"), setDepot(3, other, "other"));
+        WriteTimestamp first = issueOrderedTimestamp(WriteTimestamp.ofExplicit(1));
+        var result = ranges.startTransaction(setDepot(0, first, "first"), setNote(1, first, "first"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
+        WriteTimestamp second = issueOrderedTimestamp(WriteTimestamp.ofExplicit(2));
+        ranges.startTransaction(setNote(0, second, "second"), setDepot(2, second, "second"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.TIMEOUT);
+    }
+
+    @Test
+    void successorInAnOrderedSessionDoesNotPassAStalledBatchInOtherRows() {
+        WriteTimestamp first = issueOrderedTimestamp(WriteTimestamp.ofExplicit(1));
+        ranges.startTransaction(setDepot(1, first, "first"), setDepot(0, first, "first"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.runFor(Duration.ofMillis(1200), _ -> false);
+
+        var result = ranges.write(
+                createWrite(0, issueOrderedTimestamp(WriteTimestamp.ofExplicit(2)), update(2, DEPOT, "second")));
+
+        assertThat(result).isNotDone();
+        ranges.deliverAll();
+        assertThat(getAnswer(result)).isEqualTo(Answer.SUCCESS);
+    }
+
+    private WriteTimestamp issueTimestamp(long client) {
+        ranges.advanceTime(10);
+        long micros = ranges.getNowMicros();
+        return WriteTimestamp.ofDriver(micros, client)
+                .withIssueTime(IssueTime.createMonotonic(micros))
+                .withAttempt(
+                        new Attempt(client, micros, Attempt.Declaration.MONOTONIC, false, Attempt.Confirmation.NONE));
+    }
+
+    private WriteTimestamp issueOrderedTimestamp(WriteTimestamp timestamp) {
+        ranges.advanceTime(10);
+        long micros = ranges.getNowMicros();
+        return timestamp.withAttempt(new Attempt(
+                CLIENT,
+                micros,
+                Attempt.Declaration.NONE,
+                false,
+                Attempt.Confirmation.NONE,
+                new SessionSequence(CLIENT, micros)));
+    }
+
+    private static PartitionWrite setNote(int range, WriteTimestamp timestamp, String note) {
+        return createWrite(range, timestamp, update(STOP, NOTE, note));
+    }
+
+    private Answer runBatch(PartitionWrite... parts) {
+        var result = ranges.startTransaction(parts);
+        ranges.deliverAll();
+        return getAnswer(result);
+    }
+
+    private String readDepot(int range) {
+        return ranges.readValue(range, STOP, DEPOT);
+    }
+
+    private static Answer getAnswer(CompletableFuture<?> result) {
+        assertThat(result).isDone();
+        if (!result.isCompletedExceptionally()) {
+            return Answer.SUCCESS;
+        }
+        RequestException failure = (RequestException) TransactionAttempt.getCause(result.exceptionNow());
+        return failure.getCode() == RequestException.Code.UNCONFIRMED_ATTEMPT
+                ? Answer.CHALLENGE
+                : Answer.valueOf(failure.getKind().name());
+    }
+}

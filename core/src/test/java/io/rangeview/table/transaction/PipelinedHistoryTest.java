@@ -1,0 +1,78 @@
+package io.rangeview.table.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.table.transaction.PipelineHistory.Feature;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random histories of pipelined writes have a serial order. {@code -Dhistories.count=100000} runs more of them. */
+final class PipelinedHistoryTest {
+    private static final int SEED_COUNT = Integer.getInteger("histories.count", 1500);
+
+    /** An eviction takes about as long as this many histories. */
+    private static final int EVICTION_COST = 10;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW",
+                "SINGLES OTHER_CLIENTS PIPELINE SKEW",
+                "SINGLES OTHER_CLIENTS CONDITIONS STOCK_DRIVER",
+                "SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW EVICTION",
+                "BATCHES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW",
+                "BATCHES OTHER_CLIENTS PIPELINE SPARSE",
+                "BATCHES SINGLES OTHER_CLIENTS PIPELINE SKEW",
+                "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW",
+                "BATCHES SINGLES OTHER_CLIENTS CONDITIONS STOCK_DRIVER",
+                "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW EVICTION",
+                "BATCHES SINGLES OTHER_CLIENTS PIPELINE EVICTION",
+                "BATCHES SINGLES OTHER_CLIENTS CONDITIONS ORDERED_SESSION DUPLICATES",
+                "BATCHES SINGLES OTHER_CLIENTS CONDITIONS ORDERED_SESSION EVICTION"
+            })
+    void everyHistoryHasASerialOrder(String features) {
+        List<PipelineHistory> wrongHistories = runHistories(FeatureVersions.SUPPORTED.latest(), features)
+                .filter(history -> !history.hasSerialOrder())
+                .toList();
+
+        assertThat(wrongHistories.stream().limit(3))
+                .as("%d histories without a serial order", wrongHistories.size())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BATCHES SINGLES DUPLICATES SKEW",
+                "BATCHES PIPELINE SPARSE STOCK_DRIVER",
+                "BATCHES SINGLES PIPELINE SKEW EVICTION"
+            })
+    void oneClientWithoutConditionsIsNeverRefused(String features) {
+        assertThat(runHistories(FeatureVersions.SUPPORTED.latest(), features)
+                        .filter(history -> history.countFailedWrites() > 0 || !history.hasSerialOrder())
+                        .limit(3))
+                .isEmpty();
+    }
+
+    @Test
+    void searchRejectsTheRulesOfFeatureVersion6() {
+        assertThat(runHistories(FeatureVersions.COUNTERS, "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW")
+                        .allMatch(PipelineHistory::hasSerialOrder))
+                .isFalse();
+    }
+
+    private static Stream<PipelineHistory> runHistories(int featureVersion, String featureNames) {
+        Set<Feature> features =
+                Arrays.stream(featureNames.split(" ")).map(Feature::valueOf).collect(Collectors.toSet());
+        return IntStream.range(0, features.contains(Feature.EVICTION) ? SEED_COUNT / EVICTION_COST : SEED_COUNT)
+                .mapToObj(seed -> new PipelineHistory(seed, featureVersion, features));
+    }
+}
