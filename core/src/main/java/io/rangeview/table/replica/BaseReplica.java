@@ -350,6 +350,23 @@ public final class BaseReplica {
         });
     }
 
+    /**
+     * As {@link #awaitViewDeltas}, but it waits for no part. The callback gets the tables whose views may therefore lack deltas, and does not
+     * run after a failure.
+     */
+    public void awaitAppliedViewDeltas(long readIndex, Consumer<Set<Integer>> callback) {
+        verifier.awaitVerified(readIndex, isVerified -> {
+            if (isVerified) {
+                Set<Integer> tableIds = intents.listTablesWithParts(readIndex);
+                verifier.awaitVerified(lastIntentChangeIndex, areIntentsVerified -> {
+                    if (areIntentsVerified) {
+                        callback.accept(tableIds);
+                    }
+                });
+            }
+        });
+    }
+
     /** Waits until no store snapshot that was opened between {@link #confirmFreshness} and this call can lack an update. */
     public void confirmNoMissedUpdate(IndexWaiters.Callback callback) {
         verifier.awaitVerified(lastCandidateIndex, callback);

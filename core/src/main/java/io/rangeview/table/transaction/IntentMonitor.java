@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class IntentMonitor {
 
     private static final int MAX_STEPS_PER_ROUND = 256;
     private static final int MAX_RUNNING_RECOVERIES = 256;
+    private static final int GUARANTEED_RECOVERIES_PER_HOME_RANGE = 16;
 
     /** The replica, as far as the monitor uses it. */
     public interface Replica {
@@ -174,10 +177,22 @@ public final class IntentMonitor {
 
     /** Waits for the current parts in the tables that {@code tableFilter} selects. Another range may have applied their transactions, or later ones. */
     public void awaitParts(IntPredicate tableFilter, Consumer<Boolean> callback) {
-        Predicate<Intent> isBlocking = intent -> (intent.isUndecided() || intent.getStage() == Stage.COMMITTED)
-                && tableFilter.test(intent.partition().tableId())
-                && !replica.isDamaged(intent.partition().tableId());
+        Predicate<Intent> isBlocking = intent ->
+                isUnappliedPart(intent) && tableFilter.test(intent.partition().tableId());
         addWaiter(listIndexes(isBlocking), isBlocking, WAIT_TIMEOUT_NANOS, callback);
+    }
+
+    /** Returns the tables in which {@link #awaitParts} would wait for a part that was prepared up to {@code lastIndex}. */
+    public Set<Integer> listTablesWithParts(long lastIndex) {
+        return table.getIntents().stream()
+                .filter(intent -> intent.index() <= lastIndex && isUnappliedPart(intent))
+                .map(intent -> intent.partition().tableId())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private boolean isUnappliedPart(Intent intent) {
+        return (intent.isUndecided() || intent.getStage() == Stage.COMMITTED)
+                && !replica.isDamaged(intent.partition().tableId());
     }
 
     /** Waits until the committed part {@code partId} is applied in full. */
@@ -248,18 +263,19 @@ public final class IntentMonitor {
                         .put(partId.partIndex(), replica.getRange());
             }
         }
-        overdueParts.forEach((id, parts) ->
-                startRecovery(resolvingIds, id, () -> new TransactionFinisher(sender).resolveParts(id, parts)));
+        resolveTransactions(overdueParts);
         for (Decision decision : List.copyOf(table.getDecisions())) {
             Progress progress = progressByDecision.get(decision.transactionId());
             if (progress != null
                     && replica.isLeader()
                     && !leases.hasLease(decision.transactionId())
                     && nowNanos - progress.changeNanos >= getTimeoutNanos(decision.transactionId(), false)) {
-                startRecovery(
-                        deliveringIds,
-                        decision.transactionId(),
-                        () -> new TransactionFinisher(sender).commitParts(decision));
+                if (deliveringIds.size() < MAX_RUNNING_RECOVERIES) {
+                    startRecovery(
+                            deliveringIds,
+                            decision.transactionId(),
+                            () -> new TransactionFinisher(sender).commitParts(decision));
+                }
             }
         }
         proposeSteps();
@@ -384,9 +400,23 @@ public final class IntentMonitor {
         return isAwaited ? AWAITED_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
     }
 
+    /** Each home range gets some recoveries beyond the limit, because those of an unavailable one would otherwise take all. */
+    private void resolveTransactions(Map<TransactionId, Map<Integer, Integer>> overdueParts) {
+        Map<Integer, Integer> countsByHomeRange = new HashMap<>();
+        resolvingIds.forEach(id -> countsByHomeRange.merge(id.homeRange(), 1, Integer::sum));
+        overdueParts.forEach((id, parts) -> {
+            boolean hasRoom = resolvingIds.size() < MAX_RUNNING_RECOVERIES
+                    || countsByHomeRange.getOrDefault(id.homeRange(), 0) < GUARANTEED_RECOVERIES_PER_HOME_RANGE;
+            if (hasRoom && !resolvingIds.contains(id)) {
+                countsByHomeRange.merge(id.homeRange(), 1, Integer::sum);
+                startRecovery(resolvingIds, id, () -> new TransactionFinisher(sender).resolveParts(id, parts));
+            }
+        });
+    }
+
     private void startRecovery(
             Set<TransactionId> runningIds, TransactionId id, Supplier<CompletableFuture<Void>> recovery) {
-        if (runningIds.size() < MAX_RUNNING_RECOVERIES && runningIds.add(id)) {
+        if (runningIds.add(id)) {
             var _ = recovery.get().whenComplete((_, _) -> loop.execute(() -> runningIds.remove(id)));
         }
     }

@@ -12,9 +12,12 @@ public final class TransactionLeases {
     /** The default request timeout, within which a coordinator gets an answer or gives up. */
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final SequencedMap<TransactionId, Long> renewalNanosById = new LinkedHashMap<>();
+    private final SequencedMap<TransactionId, Renewal> renewalsById = new LinkedHashMap<>();
     private final TransactionSender sender;
     private final LongSupplier nanosSupplier;
+
+    /** @param isRelayed whether it came around a broken link, which then says nothing about the coordinator */
+    private record Renewal(long timeNanos, boolean isRelayed) {}
 
     TransactionLeases(TransactionSender sender, LongSupplier nanosSupplier) {
         this.sender = sender;
@@ -22,20 +25,20 @@ public final class TransactionLeases {
     }
 
     public void renewLease(TransactionId id) {
-        renewalNanosById.putLast(id, nanosSupplier.getAsLong());
-        while (renewalNanosById.size() > IntentTable.MAX_INTENT_COUNT
-                || (!renewalNanosById.isEmpty()
-                        && !hasLease(renewalNanosById.firstEntry().getKey()))) {
-            renewalNanosById.pollFirstEntry();
+        renewalsById.putLast(id, new Renewal(nanosSupplier.getAsLong(), !sender.isReachable(id.coordinatorId())));
+        while (renewalsById.size() > IntentTable.MAX_INTENT_COUNT
+                || (!renewalsById.isEmpty()
+                        && !hasLease(renewalsById.firstEntry().getKey()))) {
+            renewalsById.pollFirstEntry();
         }
     }
 
     /** Returns whether recovery must leave the transaction to its coordinator. */
     public boolean hasLease(TransactionId id) {
-        Long renewalNanos = renewalNanosById.get(id);
-        return renewalNanos != null
-                && nanosSupplier.getAsLong() - renewalNanos < LEASE_NANOS
-                && sender.isReachable(id.coordinatorId());
+        Renewal renewal = renewalsById.get(id);
+        return renewal != null
+                && nanosSupplier.getAsLong() - renewal.timeNanos() < LEASE_NANOS
+                && (renewal.isRelayed() || sender.isReachable(id.coordinatorId()));
     }
 
     public static RequestException createRefusal() {

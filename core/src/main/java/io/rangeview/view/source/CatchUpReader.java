@@ -221,7 +221,7 @@ final class CatchUpReader {
             }
         }
         for (ViewRow viewRow : viewRows) {
-            if (viewRanges.get(viewRow.getViewRange(keyspace.layout()))) {
+            if (viewRanges.get(viewRow.getViewRange(keyspace.layout())) && row.mayLackRow(viewRow)) {
                 mutations.add(row.largeColumns.createMutation(
                         viewRow.key(), viewRow.record(), viewRow.cells(), largeColumnIds, loader));
             }

@@ -9,6 +9,7 @@ import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.SegmentChange;
 import io.rangeview.table.row.IndexFunction;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewRow;
 import io.rangeview.view.stream.FeedPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: under each view key, the subscriber holds the state of one index from the feed's cursor to its
  * high-water mark. So it may hold a row under each key that the row left up to the initial high-water mark, and under
  * the key that the row had there, or when it was last sent. It never holds a key that the row entered later. In an index of a collection, a
- * row has many keys at once. Each key that it left is then deleted, and all its entries are sent if it has gained any.
+ * row has many keys at once. Each key that it left is then deleted, and each that it has gained since the cursor is sent.
  *
  * <p>Once the rows take three quarters of {@code maxBytes}, no further entry adds one, but the scan goes on for those that
  * are pending. The cursor then stops before the first omitted change, and a new instance continues from there. The last
@@ -43,6 +44,11 @@ final class PendingRows {
     private static final int ROW_OVERHEAD_BYTES = 170;
 
     private static final int REMOVED_KEY_OVERHEAD_BYTES = 100;
+    private static final long HASH_SET_BYTES = 120;
+    private static final long HASH_BYTES = 24;
+
+    /** A quarter of a row's most entries. */
+    private static final int MAX_INSERTED_HASH_COUNT = IndexFunction.MAX_TERMS_PER_ROW / 4;
 
     private final int viewId;
     private final BitSet viewRanges;
@@ -71,6 +77,9 @@ final class PendingRows {
         /** Replaces {@link #removedKeys} in an index. */
         private @Nullable LongHashSet removedTermHashes;
 
+        /** In an index of a collection, the hashes of the entries that the row has gained. Null if any may be missing. */
+        private @Nullable LongHashSet insertedHashes;
+
         /** The heap that the removed keys take once they are derived. */
         private long removedKeyBytes;
 
@@ -89,6 +98,17 @@ final class PendingRows {
         private Row(byte[] baseKey, long firstIndex) {
             this.baseKey = baseKey;
             this.firstIndex = firstIndex;
+        }
+
+        /** Returns false if the subscriber has {@code viewRow} under every state that it can hold. */
+        boolean mayLackRow(ViewRow viewRow) {
+            return insertedHashes == null || insertedHashes.contains(viewRow.computeHash());
+        }
+
+        private long countBytes() {
+            return ROW_OVERHEAD_BYTES
+                    + baseKey.length
+                    + (insertedHashes == null ? 0 : HASH_SET_BYTES + HASH_BYTES * insertedHashes.size());
         }
 
         List<byte[]> listRemovedKeys(ViewFunction view) {
@@ -152,7 +172,7 @@ final class PendingRows {
     /** Removes the row with the oldest unsent change. The caller must send its state at the scanned index. */
     Row removeFirstRow() {
         Row row = rowsByKey.pollFirstEntry().getValue();
-        rowBytes -= ROW_OVERHEAD_BYTES + row.baseKey.length;
+        rowBytes -= row.countBytes();
         releaseRemovedKeys(row);
         return row;
     }
@@ -183,6 +203,19 @@ final class PendingRows {
         row.removedKeyBytes = 0;
     }
 
+    /** Beyond its memory, the row is sent with all its entries. */
+    private void addInsertedEntry(Row row, long entryHash) {
+        rowBytes -= row.countBytes();
+        LongHashSet hashes = row.isPresent ? row.insertedHashes : new LongHashSet();
+        row.isPresent = true;
+        row.insertedHashes =
+                hashes != null && hashes.size() < MAX_INSERTED_HASH_COUNT && rowBytes < maxRowBytes ? hashes : null;
+        if (row.insertedHashes != null) {
+            row.insertedHashes.add(entryHash);
+        }
+        rowBytes += row.countBytes();
+    }
+
     /** Returns false if {@code row} already has {@code key}. */
     private boolean addRemovedKey(Row row, byte[] key, SegmentChange change, ViewFunction view) {
         if (view.getIndex() != null) {
@@ -206,7 +239,7 @@ final class PendingRows {
             }
             row = new Row(rowChange.rowKey(), index);
             rowsByKey.put(key, row);
-            rowBytes += ROW_OVERHEAD_BYTES + row.baseKey.length;
+            rowBytes += row.countBytes();
         }
         byte[] removedKey = findRemovedKey(rowChange, change, view);
         if (removedKey != null && !row.hasChangedKey && addRemovedKey(row, removedKey, change, view)) {
@@ -214,7 +247,9 @@ final class PendingRows {
             removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
         }
         if (view.getIndex() != null && view.getIndex().isMultiValued()) {
-            row.isPresent |= removedKey == null;
+            if (removedKey == null) {
+                addInsertedEntry(row, change.digestDelta());
+            }
             return;
         }
         boolean isUpdate = change.kind() == SegmentChange.Kind.UPDATE;

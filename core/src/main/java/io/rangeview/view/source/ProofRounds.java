@@ -1,5 +1,7 @@
 package io.rangeview.view.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -14,8 +16,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * Answers the probes of one shard's streams. A round takes the stamps that have arrived so far, and then asks each replica with
@@ -24,6 +29,9 @@ import java.util.function.IntSupplier;
  *
  * <p>A replica answers once it has released the deltas up to its read index and those of the transactions prepared by then, so the proof follows them in the stream. A proof
  * excepts every range that has live feeds when it is sent and has not answered this round or a later one (invariant I13).
+ *
+ * <p>While a range waits only for transactions, a second proof includes that range and excepts the views of their tables instead. So an unfinished
+ * batch delays no view of another table.
  */
 final class ProofRounds {
     /** A round costs a read index for each range, so periodic rounds are further apart on a shard with many. */
@@ -33,6 +41,9 @@ final class ProofRounds {
     private static final long URGENT_INTERVAL_NANOS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
 
     private static final long MAX_URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A batch is normally applied sooner, and then needs no second proof. */
+    private static final long PART_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final ShardRuntime runtime;
     private final Collection<RangeSource> ranges;
@@ -47,6 +58,12 @@ final class ProofRounds {
         final long number;
         final Map<OutgoingStream, StreamRequest.Probe> probes;
         final long deadlineNanos;
+        /** The read index of each pending range that has one. */
+        final Map<RangeSource, Long> readIndexes = new LinkedHashMap<>();
+
+        /** The pending ranges that have released all deltas except those of some parts, and the tables of those. */
+        final Map<RangeSource, Set<Integer>> awaitedTableIds = new LinkedHashMap<>();
+
         int pendingCount = 1;
         boolean hasUnsentResult = true;
 
@@ -126,7 +143,10 @@ final class ProofRounds {
             finishConfirmation(round);
             return;
         }
+        round.readIndexes.put(range, readIndex);
         range.getReplica().awaitViewDeltas(readIndex, isVerified -> {
+            round.readIndexes.remove(range);
+            round.awaitedTableIds.remove(range);
             if (isVerified) {
                 range.recordConfirmation(round.number);
                 round.hasUnsentResult = true;
@@ -136,10 +156,40 @@ final class ProofRounds {
             }
             finishConfirmation(round);
         });
+        if (round.readIndexes.containsKey(range)
+                && range.getReplica().getIntents().hasIntents()) {
+            runtime.loop().schedule(PART_WAIT_NANOS, () -> confirmOtherTables(round, range));
+        }
+    }
+
+    private void confirmOtherTables(Round round, RangeSource range) {
+        Long readIndex = round.readIndexes.get(range);
+        if (readIndex == null || !range.getReplica().getIntents().hasIntents()) {
+            return;
+        }
+        range.getReplica().awaitAppliedViewDeltas(readIndex, tableIds -> {
+            if (round.readIndexes.containsKey(range)
+                    && !tableIds.equals(round.awaitedTableIds.get(range))
+                    && hasOtherViews(range, tableIds)) {
+                round.awaitedTableIds.put(range, tableIds);
+                round.hasUnsentResult = true;
+                sendProofsIfAnswered(round);
+            }
+        });
+    }
+
+    private static boolean hasOtherViews(RangeSource range, Set<Integer> tableIds) {
+        return range.getReplica().getSchema().getSchema().getViews().stream()
+                .anyMatch(view -> !tableIds.contains(requireNonNull(view.view()).baseTableId()));
     }
 
     private void finishConfirmation(Round round) {
-        if (--round.pendingCount == 0) {
+        round.pendingCount--;
+        sendProofsIfAnswered(round);
+    }
+
+    private void sendProofsIfAnswered(Round round) {
+        if (round.pendingCount == round.awaitedTableIds.size()) {
             sendProofs(round);
         }
     }
@@ -147,6 +197,7 @@ final class ProofRounds {
     private void scheduleTimeout(Round round) {
         if (round.pendingCount > 0) {
             runtime.loop().schedule(StreamTiming.CONFIRMATION_TIMEOUT_NANOS, () -> {
+                List.copyOf(round.readIndexes.keySet()).forEach(range -> confirmOtherTables(round, range));
                 sendProofs(round);
                 scheduleTimeout(round);
             });
@@ -171,6 +222,17 @@ final class ProofRounds {
             Schema schema = range.getReplica().getSchema().getSchema();
             newestSchema = schema.version() > newestSchema.version() ? schema : newestSchema;
         }
+        BitSet unansweredRanges = (BitSet) exceptedRanges.clone();
+        Set<Integer> awaitedViewIds = new TreeSet<>();
+        round.awaitedTableIds.forEach((range, tableIds) -> {
+            unansweredRanges.clear(range.getReplica().getRange());
+            for (int tableId : tableIds) {
+                range.getReplica()
+                        .getSchema()
+                        .getViewsOf(tableId)
+                        .forEach(view -> awaitedViewIds.add(view.getView().id()));
+            }
+        });
         for (Map.Entry<OutgoingStream, StreamRequest.Probe> probe : round.probes.entrySet()) {
             if (probe.getValue().needsCursors()) {
                 probe.getKey().sendCursors(runtime.getNowNanos());
@@ -180,6 +242,14 @@ final class ProofRounds {
             probe.getKey()
                     .getSender()
                     .sendNow(new StreamEvent.Proof(stamp, exceptedRanges, alteredViewIds, leaderlessRanges));
+            if (!unansweredRanges.equals(exceptedRanges)) {
+                List<Integer> exceptedViewIds = Stream.concat(alteredViewIds.stream(), awaitedViewIds.stream())
+                        .distinct()
+                        .toList();
+                probe.getKey()
+                        .getSender()
+                        .sendNow(new StreamEvent.Proof(stamp, unansweredRanges, exceptedViewIds, leaderlessRanges));
+            }
         }
     }
 

@@ -129,7 +129,8 @@ public sealed interface StreamEvent extends Encodable {
      * same stamp comes again when more ranges have been confirmed, possibly after a later stamp.
      *
      * @param exceptedBaseRanges have not confirmed their freshness
-     * @param exceptedViewIds were altered after the stamp's schema version, so the subscriber may pass reads with outdated plans
+     * @param exceptedViewIds were altered after the stamp's schema version, so the subscriber may pass reads with outdated plans, or
+     *     wait for a transaction
      * @param leaderlessBaseRanges have no leader that the source knows, so the age of their proofs is not lag
      */
     record Proof(

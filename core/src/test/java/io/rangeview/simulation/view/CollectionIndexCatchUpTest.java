@@ -13,7 +13,6 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Parcels;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +27,6 @@ final class CollectionIndexCatchUpTest {
     private final Machine lagging = cluster.getMachine(2);
 
     @Test
-    @ExpectedFailure(message = "[index entries of the catch-up]")
     void sendsOnlyTheAddedElementOfALargeSet() {
         cluster.waitFor(cluster.call(coordinator, node -> node.getDatabase().changeSchema(Parcels::addTables)));
         cluster.waitUntilHealthy();

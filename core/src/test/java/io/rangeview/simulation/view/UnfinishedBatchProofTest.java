@@ -13,7 +13,6 @@ import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +37,6 @@ final class UnfinishedBatchProofTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[SERIAL read of the other view]")
     void succeedsIfTheTableOfTheBatchHasAView() {
         cluster.createView(DRIVER_VIEW);
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Commit;
+import io.rangeview.request.transaction.TransactionRequest.RenewLease;
 import io.rangeview.table.apply.TestRange;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,21 @@ final class LargeTransactionTest {
 
         assertThat(result).isCompleted();
         assertThat(write).isCompleted();
+        ranges.assertNothingIsUnfinished();
+    }
+
+    @Test
+    void transactionIsNotAbortedIfItsRequestsAreRelayed() {
+        ranges.isCoordinatorReachable = false;
+        var result = ranges.startTransaction(createParts());
+        List.copyOf(ranges.messages).forEach(ranges::deliverMessage);
+        ranges.deliverAll(isRequest(RenewLease.class));
+
+        for (int roundTripCount = 0; roundTripCount < 15; roundTripCount++) {
+            runRoundTrip();
+        }
+
+        assertThat(result).isCompleted();
         ranges.assertNothingIsUnfinished();
     }
 

@@ -10,7 +10,6 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.table.apply.TestRange;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ final class RecoveryFairnessTest {
     private final ScriptedRanges ranges = new ScriptedRanges();
 
     @Test
-    @ExpectedFailure(message = "[write to the row of the healthy transaction]")
     void transactionsOfALostRangeDoNotPreventTheRecoveryOfAnother() {
         for (int index = 1; index <= ORPHAN_COUNT; index++) {
             ranges.startTransaction(createWrite(LOST_RANGE, index), createWrite(2, index));
