@@ -27,6 +27,8 @@ public record ReadResult(
         List<SnapshotId> snapshotIds,
         List<KeyChange> keyChanges)
         implements Encodable {
+    private static final int OTHER_FIELD_BYTES = 256;
+
     /** The stored key of a row in the view's snapshot, and the one under which the result has it. */
     public record KeyChange(byte[] oldKey, byte[] newKey) {
 
@@ -70,6 +72,10 @@ public record ReadResult(
 
     @Override
     public void writeTo(ByteWriter writer) {
+        // Growing the buffer for the fields after large rows would double it.
+        writer.ensureCapacity(rows.length
+                + OTHER_FIELD_BYTES
+                + (remainingKeys == null ? 0 : remainingKeys.start().length + remainingKeys.end().length));
         writer.writeVarLong(rowCount).writeBytes(rows).writeBoolean(remainingKeys != null);
         if (remainingKeys != null) {
             remainingKeys.writeTo(writer);

@@ -20,6 +20,7 @@ import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.VisibleRow;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,9 +45,13 @@ public final class ChangePageReader {
     private final BitSet selectedColumnIds = new BitSet();
     private final List<Change> changes = new ArrayList<>();
     private boolean namesLastChange = true;
+    private final List<DeferredValue> deferredValues = new ArrayList<>(0);
     private long imageBytes;
     private long resultBytes;
     private int maxRecordBytes;
+
+    /** A large value that belongs at {@code offset} of the other bytes of the result, and is copied only into the final array. */
+    private record DeferredValue(int offset, ByteBuffer bytes) {}
 
     private record Change(Image source, ChangeImage image, VisibleRow oldRow, VisibleRow newRow) {}
 
@@ -98,7 +103,7 @@ public final class ChangePageReader {
         if (!loadLargeValues(recordFilter)) {
             return Optional.empty();
         }
-        ByteWriter rows = new ByteWriter(Math.toIntExact(resultBytes + estimateOverheadBytes()));
+        ByteWriter rows = new ByteWriter((int) Math.min(resultBytes + estimateOverheadBytes(), MAX_PAGE_BYTES));
         for (Change change : changes) {
             // Only a truncation removes values without an image.
             if (!writeChange(change, rows) && change.image().tableId() == table.id()) {
@@ -106,7 +111,7 @@ public final class ChangePageReader {
             }
         }
         if (isFull()) {
-            return Optional.of(new ReadResult(changes.size(), rows.finishArray(), null, List.of()));
+            return Optional.of(new ReadResult(changes.size(), finishRows(rows), null, List.of()));
         }
         return Optional.of(finishResult(
                 new ChangeHeader(ChangeOperation.END, createEndCursor(lastIndex), 0, 0, table.id()),
@@ -131,7 +136,24 @@ public final class ChangePageReader {
         for (int index = 0; index < countValuesAfterHeader(); index++) {
             ChangeHeader.writeValue(null, rows);
         }
-        return new ReadResult(earlierRowCount + 1, rows.finishArray(), null, List.of());
+        return new ReadResult(earlierRowCount + 1, finishRows(rows), null, List.of());
+    }
+
+    private byte[] finishRows(ByteWriter rows) {
+        if (deferredValues.isEmpty()) {
+            return rows.finishArray();
+        }
+        ByteWriter result = new ByteWriter(rows.getLength()
+                + deferredValues.stream()
+                        .mapToInt(value -> value.bytes().remaining())
+                        .sum());
+        int offset = 0;
+        for (DeferredValue value : deferredValues) {
+            result.writeRaw(rows.getArray(), offset, value.offset() - offset).writeRaw(value.bytes());
+            offset = value.offset();
+        }
+        return result.writeRaw(rows.getArray(), offset, rows.getLength() - offset)
+                .finishArray();
     }
 
     /** Returns the number of changes in the result of {@link #readPage}. */
@@ -233,8 +255,18 @@ public final class ChangePageReader {
             rows.writeInt(cell.payloadLength()).writeRaw(cell.array(), cell.payloadOffset(), cell.payloadLength());
             return true;
         }
-        boolean isOmitted = cell != null && largeValues.findValue(cell) == null;
-        ChangeHeader.writeValue(cell == null || isOmitted ? null : row.getValue(columnId), rows);
+        ByteBuffer value = cell == null ? null : largeValues.borrowValue(cell);
+        boolean isOmitted = cell != null && value == null;
+        if (value != null && row.hasExpiry()) {
+            byte[] unexpiredValue = row.getValue(columnId);
+            value = unexpiredValue == null ? null : ByteBuffer.wrap(unexpiredValue);
+        }
+        if (value == null) {
+            ChangeHeader.writeValue(null, rows);
+        } else {
+            deferredValues.add(
+                    new DeferredValue(rows.writeInt(value.remaining()).getLength(), value));
+        }
         return !isOmitted;
     }
 

@@ -77,6 +77,18 @@ final class LargeValueResolver {
                 && isComplete.get();
     }
 
+    /** As {@link #findValue}, without copying a value out of its image. */
+    @Nullable
+    ByteBuffer borrowValue(Cell cell) {
+        ChangeImage.LargeValue imageValue =
+                cell.isLarge() ? imageValuesByReference.get(ByteBuffer.wrap(cell.payload())) : null;
+        if (imageValue != null) {
+            return imageValue.value().duplicate();
+        }
+        byte[] value = findValue(cell);
+        return value == null ? null : ByteBuffer.wrap(value);
+    }
+
     byte @Nullable [] findValue(Cell cell) {
         if (!cell.isLarge()) {
             return cell.payload();
