@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Values;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,37 @@ class CounterTest {
 
         assertThat(fixture.selectRows("SELECT s, a, b FROM t"))
                 .containsExactly(createRow(2L, 5L, -4L), createRow(2L, Long.MIN_VALUE + 4, -4L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%1$s; %2$s", "%2$s; %1$s"})
+    void addsTheIncrementsOfABatchToItsInsert(String statements) {
+        fixture.executeQuery("UPDATE t SET a = a + 500 WHERE k = 1 AND c = 1");
+
+        fixture.executeQuery("BEGIN COUNTER BATCH %s APPLY BATCH"
+                .formatted(statements.formatted(INCREMENT, "INSERT INTO t (k, c, a) VALUES (1, 1, (counter) 100)")));
+
+        assertThat(fixture.selectValues("SELECT a FROM t")).containsExactly(101L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE t", "TRUNCATE t"})
+    void reportsATimeoutIfItsTableIsRemovedAfterSomeIncrements(String removal) {
+        fixture.database.failureRule = request -> {
+            if (!(request instanceof PartitionWrite write)
+                    || Values.decodeInteger(write.partitionKey().getFirst()) != 2) {
+                return null;
+            }
+            fixture.database.runPendingTasks();
+            fixture.database.failureRule = _ -> null;
+            fixture.executeQuery(removal);
+            return RequestException.Kind.STALE_SCHEMA;
+        };
+
+        QueryFixture.assertRefused(
+                () -> fixture.executeQuery("UPDATE t SET a = a + 1 WHERE k IN (1, 2) AND c = 1"),
+                QueryException.Kind.WRITE_TIMEOUT,
+                "confirmed in 1 of 2");
     }
 
     @Test

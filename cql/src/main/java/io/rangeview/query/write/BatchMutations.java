@@ -73,6 +73,10 @@ final class BatchMutations {
                 .toList();
         List<PartitionWrite> writes = new ArrayList<>(partitions.size());
         for (Partition partition : partitions) {
+            if (getTable(partition.tableId()).isCounterTable()) {
+                // The order of a batch's statements has no effect, so an increment adds to the count of an INSERT.
+                partition.operations().sort(Comparator.comparing(CounterRules::isIncrement));
+            }
             PartitionWrite write = new PartitionWrite(
                     partition.tableId(),
                     schemaVersion,

@@ -6,6 +6,7 @@ import io.rangeview.query.api.BatchKind;
 import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.RowOperation;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -74,6 +75,12 @@ final class CounterRules {
         }
         byte[] increment = isSubtracted ? Values.encodeBigint(-Values.decodeInteger(operand)) : operand;
         return new ElementUpdate(column.id(), ElementUpdate.Kind.INCREMENT, null, increment);
+    }
+
+    /** Requires an operation on a counter table, which has no other element updates. */
+    static boolean isIncrement(RowOperation operation) {
+        return operation instanceof RowOperation.Upsert upsert
+                && !upsert.elementUpdates().isEmpty();
     }
 
     private static boolean hasOnlyHintedCounters(WriteStatement.Insert insert, Table table) {

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * Sends the writes of one statement or unlogged batch, a window at a time.
  *
  * <p>Drivers retry a refused statement on the assumption that it changed nothing. So once any of its writes may have
- * been applied, a failure is reported as a write timeout, whatever its cause. A statement that is likely to be refused
+ * been applied, a failure is reported as a write timeout, whatever its cause. That includes a dropped or truncated
+ * table, whose rows {@code undrop} can restore. A statement that is likely to be refused
  * or challenged is therefore checked in all its partitions first.
  */
 final class WriteDispatcher {
@@ -72,28 +73,8 @@ final class WriteDispatcher {
                 .map(database::write)
                 .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .exceptionallyCompose(_ -> failWindow(database, futures, startIndex, writes))
+                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes)))
                 .thenCompose(_ -> sendWindow(database, writes, endIndex));
-    }
-
-    /** A table that no longer exists has taken the applied writes with it, so the statement can start again. */
-    private static CompletableFuture<Void> failWindow(
-            Database database, List<CompletableFuture<Void>> futures, int earlierCount, List<PartitionWrite> writes) {
-        Throwable failure = combineFailures(futures, earlierCount, writes);
-        boolean hasStalePlan = futures.stream()
-                .anyMatch(future -> future.isCompletedExceptionally() && Failures.isStaleSchema(future.exceptionNow()));
-        if (!hasStalePlan || Failures.isStaleSchema(failure)) {
-            return CompletableFuture.failedFuture(failure);
-        }
-        return database.refreshMetadata()
-                .thenApply(metadata ->
-                        writes.stream().allMatch(write -> metadata.schema().findTable(write.tableId()) == null))
-                .exceptionally(_ -> false)
-                .thenCompose(areTablesDropped -> CompletableFuture.failedFuture(
-                        areTablesDropped
-                                ? RequestException.createStaleSchema(
-                                        writes.getFirst().tableId())
-                                : failure));
     }
 
     private static Throwable combineFailures(
