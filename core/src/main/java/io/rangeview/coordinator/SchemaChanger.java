@@ -7,6 +7,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.StalenessDecrease;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +48,7 @@ final class SchemaChanger {
         return translateTimeout(metadataService.readLatest(), RequestException.Kind.UNAVAILABLE)
                 .thenCompose(metadata -> {
                     Schema oldSchema = metadata.schema();
-                    Schema newSchema = change.apply(oldSchema);
+                    Schema newSchema = change.apply(oldSchema).withIndexStalenessDecreases(oldSchema);
                     if (newSchema.version() == oldSchema.version()) {
                         return CompletableFuture.completedFuture(false);
                     }
@@ -124,12 +125,15 @@ final class SchemaChanger {
         return dropVersion > 0 ? awaitSchema(dropVersion) : CompletableFuture.completedFuture(null);
     }
 
+    /** Waits for the names that are new, have another bound, or have lost a lagging index in this change. */
     private CompletableFuture<Void> awaitChangedViews(Schema oldSchema, Schema newSchema) {
         return CompletableFuture.allOf(newSchema.listNamedTables().stream()
-                .filter(Table::isView)
                 .filter(table -> {
                     Table oldTable = oldSchema.findTable(table.keyspace(), table.name());
+                    StalenessDecrease decrease =
+                            newSchema.getStalenessDecreases().get(table.getQualifiedName());
                     return oldTable == null
+                            || (decrease != null && decrease.schemaVersion() > oldSchema.version())
                             || Schema.getMaxStalenessMillis(oldTable) != Schema.getMaxStalenessMillis(table);
                 })
                 .map(table -> awaitMaxStaleness(table.getQualifiedName()))

@@ -318,12 +318,34 @@ public final class Schema {
                 || (!StagedTables.isStaged(oldTable) && !oldTable.name().equals(newTable.name()));
     }
 
+    /**
+     * Returns this version with a decrease for each base table of which a query may lag less than in {@code oldSchema}. A query names no
+     * index, so the key of that decrease is the table's name.
+     */
+    public Schema withIndexStalenessDecreases(Schema oldSchema) {
+        Map<String, StalenessDecrease> newDecreases = new HashMap<>(stalenessDecreases);
+        Map<IndexedTerm, Long> newMillisByTerm = IndexedTerm.computeStalenessMillis(this);
+        IndexedTerm.computeStalenessMillis(oldSchema).forEach((term, formerMillis) -> {
+            if (formerMillis > newMillisByTerm.getOrDefault(term, 0L)) {
+                newDecreases.merge(
+                        term.tableName(),
+                        new StalenessDecrease(version, formerMillis),
+                        (earlier, _) -> new StalenessDecrease(version, Math.max(formerMillis, earlier.formerMillis())));
+            }
+        });
+        return replaceStalenessDecreases(version, newDecreases);
+    }
+
     /** Returns the next version, without the {@link #getStalenessDecreases} of {@code viewNames}. */
     public Schema withoutStalenessDecreases(Set<String> viewNames) {
         Map<String, StalenessDecrease> newDecreases = new HashMap<>(stalenessDecreases);
         newDecreases.keySet().removeAll(viewNames);
+        return replaceStalenessDecreases(version + 1, newDecreases);
+    }
+
+    private Schema replaceStalenessDecreases(long newVersion, Map<String, StalenessDecrease> newDecreases) {
         return new Schema(
-                version + 1,
+                newVersion,
                 keyspaces,
                 tables,
                 nextTableId,

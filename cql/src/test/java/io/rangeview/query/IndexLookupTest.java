@@ -113,6 +113,20 @@ class IndexLookupTest {
         }
     }
 
+    @Test
+    void findsARowThatChangesBetweenTheValuesOfAnInList() {
+        fixture.executeQuery("UPDATE t SET v = 11 WHERE id = 3");
+        fixture.executeQuery("UPDATE t SET v = 12 WHERE id = 3");
+        List<PartitionWrite> writes = database.writes.reversed().subList(0, 2);
+        Random random = new Random(1);
+        database.readListener = () -> database.applyWrite(writes.get(random.nextInt(2)));
+
+        for (int iteration = 0; iteration < 30; iteration++) {
+            assertThat(fixture.selectValues("SELECT id FROM t WHERE v IN (11, 12) ALLOW FILTERING"))
+                    .containsExactly(3);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 100})
     void pagesThroughRowsWithLargeSetsAndLongKeys(int maxRowsPerRead) {

@@ -65,6 +65,13 @@ final class PartitionIsolationTest {
     }
 
     @Test
+    void returnsOneStateOfAPartitionThatHasSeveralBatchesOfIndexCandidates() {
+        fixture.executeQuery("CREATE INDEX ON stock (revisions)");
+
+        assertOneStateOfEachPartition("WHERE revisions CONTAINS 1", 0);
+    }
+
+    @Test
     void restartsThePageIfItsSnapshotIsLost() {
         AtomicInteger continuationCount = new AtomicInteger();
         database.failureRule = request -> isContinuation(request) && continuationCount.incrementAndGet() == 2

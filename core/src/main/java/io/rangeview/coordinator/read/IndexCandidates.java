@@ -5,6 +5,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,17 +13,29 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The result of an {@link IndexLookup}: every base row before {@code endKey} that matches starts with one of {@code keyPrefixes}.
+ * The result of an {@link IndexLookup}: every base row before {@code endKey} that matches starts with one of {@code keyPrefixes},
+ * or is in {@code scannedKeys}.
  *
  * @param keyPrefixes the keys of rows, or the prefixes of partitions, in unsigned order
+ * @param scannedKeys null, or keys after the last prefix and with its token, all of which are candidates
  */
-public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, List<String> warnings) {
+public record IndexCandidates(
+        NavigableSet<byte[]> keyPrefixes,
+        byte[] endKey,
+        List<String> warnings,
+        @Nullable KeyRange scannedKeys) {
     /** Orders the results for the same keys from the one that leaves the most work to the one that leaves the least. */
     static final Comparator<IndexCandidates> SELECTIVITY_ORDER = Comparator.comparing(
                     IndexCandidates::endKey, Arrays::compareUnsigned)
             .thenComparingInt(candidates -> -candidates.keyPrefixes().size());
+
+    IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, List<String> warnings) {
+        this(keyPrefixes, endKey, warnings, null);
+    }
 
     /** Returns the candidates for any of several terms. */
     static IndexCandidates computeUnion(List<IndexCandidates> parts) {
@@ -50,15 +63,26 @@ public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, L
         return new IndexCandidates(new TreeSet<>(keyPrefixes.headSet(newEndKey)), newEndKey, warnings);
     }
 
+    /** Returns these candidates and the rest of {@code keys} in the partition of the last, so that one snapshot serves that partition. */
+    IndexCandidates extendToPartitionEnd(KeyRange keys) {
+        if (keyPrefixes.isEmpty()) {
+            return this;
+        }
+        byte[] tokenPrefix = Arrays.copyOf(keyPrefixes.getLast(), RowKeys.TOKEN_PREFIX_BYTES);
+        KeyRange remainingKeys = KeyRange.ofPrefix(tokenPrefix).intersect(keys.withStart(endKey));
+        return remainingKeys.isEmpty()
+                ? this
+                : new IndexCandidates(keyPrefixes, remainingKeys.end(), warnings, remainingKeys);
+    }
+
     /** Returns, for each token range with candidates, the part of {@code keys} from its first candidate to its last. */
     public List<KeyRange> listKeyRanges(KeyRange keys, RangeLayout layout) {
         Map<Integer, KeyRange> keysByRange = new LinkedHashMap<>();
-        for (byte[] prefix : keyPrefixes) {
-            KeyRange rowKeys = KeyRange.ofPrefix(prefix).intersect(keys);
-            if (!rowKeys.isEmpty()) {
-                keysByRange.merge(
-                        layout.getRange(RowKeys.getToken(prefix)), rowKeys, (first, last) -> first.withEnd(last.end()));
-            }
+        for (KeyRange rowKeys : listCandidateKeys(keyPrefixes, keys)) {
+            keysByRange.merge(
+                    layout.getRange(RowKeys.getToken(rowKeys.start())),
+                    rowKeys,
+                    (first, last) -> first.withEnd(last.end()));
         }
         return List.copyOf(keysByRange.values());
     }
@@ -67,9 +91,13 @@ public record IndexCandidates(NavigableSet<byte[]> keyPrefixes, byte[] endKey, L
     public ReadRequest restrictRead(ReadRequest request) {
         KeyRange keys = request.keys();
         byte[] firstPrefix = Objects.requireNonNullElse(keyPrefixes.floor(keys.start()), keys.start());
-        return request.withSubranges(keyPrefixes.subSet(firstPrefix, keys.end()).stream()
-                .map(prefix -> KeyRange.ofPrefix(prefix).intersect(keys))
+        return request.withSubranges(listCandidateKeys(keyPrefixes.subSet(firstPrefix, keys.end()), keys));
+    }
+
+    private List<KeyRange> listCandidateKeys(Collection<byte[]> prefixes, KeyRange keys) {
+        return Stream.concat(prefixes.stream().map(KeyRange::ofPrefix), Stream.ofNullable(scannedKeys))
+                .map(keys::intersect)
                 .filter(rowKeys -> !rowKeys.isEmpty())
-                .toList());
+                .toList();
     }
 }

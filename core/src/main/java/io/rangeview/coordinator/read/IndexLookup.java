@@ -32,7 +32,7 @@ public final class IndexLookup {
     private final List<Restriction> restrictions;
     private final Function<ReadRequest, CompletableFuture<ReadResult>> reader;
 
-    /** Requires a row to have a term of {@code index} with one of {@code termHashes}, of which there is at least one. */
+    /** Requires a row to have a term of {@code index} with one of {@code termHashes}, of which there is at least one. Several require a primary key column. */
     public record Restriction(Table index, List<Long> termHashes) {}
 
     public IndexLookup(
@@ -46,12 +46,13 @@ public final class IndexLookup {
         this.reader = reader;
     }
 
-    /** Reads about {@code entryLimit} entries of each index, from the start of the non-empty {@code baseKeys}. */
+    /** Reads about {@code entryLimit} entries of each index, from the start of the non-empty {@code baseKeys}. The result splits no partition. */
     public CompletableFuture<IndexCandidates> findCandidates(KeyRange baseKeys, int entryLimit) {
         return collectResults(restrictions.stream()
                         .map(restriction -> readIndex(restriction, baseKeys, entryLimit))
                         .toList())
-                .thenApply(results -> Collections.max(results, IndexCandidates.SELECTIVITY_ORDER));
+                .thenApply(results -> Collections.max(results, IndexCandidates.SELECTIVITY_ORDER)
+                        .extendToPartitionEnd(baseKeys));
     }
 
     private CompletableFuture<IndexCandidates> readIndex(Restriction restriction, KeyRange baseKeys, int entryLimit) {

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.coordinator.read.IndexCandidates;
 import io.rangeview.coordinator.read.IndexLookup;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
@@ -248,17 +249,30 @@ final class IndexClients {
                 failure -> clients.isCausedByDrop(failure, index));
     }
 
-    private static CompletableFuture<List<byte[]>> collectCandidates(
-            IndexLookup lookup, KeyRange keys, int entryLimit, List<byte[]> candidates) {
+    private static CompletableFuture<List<IndexCandidates>> collectCandidates(
+            IndexLookup lookup, KeyRange keys, int entryLimit, List<IndexCandidates> batches) {
         return keys.isEmpty()
-                ? CompletableFuture.completedFuture(candidates)
+                ? CompletableFuture.completedFuture(batches)
                 : lookup.findCandidates(keys, entryLimit).thenCompose(batch -> {
-                    candidates.addAll(batch.keyPrefixes());
-                    return collectCandidates(lookup, keys.withStart(batch.endKey()), entryLimit, candidates);
+                    batches.add(batch);
+                    return collectCandidates(lookup, keys.withStart(batch.endKey()), entryLimit, batches);
                 });
     }
 
-    private void checkCandidates(Table table, Table index, int term, List<byte[]> candidates, long startNanos) {
+    private void checkCandidates(Table table, Table index, int term, List<IndexCandidates> batches, long startNanos) {
+        List<byte[]> candidates =
+                batches.stream().flatMap(batch -> batch.keyPrefixes().stream()).toList();
+        long partitionCount =
+                candidates.stream().mapToLong(RowKeys::getToken).distinct().count();
+        long snapshotCount = batches.stream()
+                .mapToLong(batch -> batch.keyPrefixes().stream()
+                        .mapToLong(RowKeys::getToken)
+                        .distinct()
+                        .count())
+                .sum();
+        if (snapshotCount != partitionCount) {
+            throw new AssertionError("a lookup in " + index.name() + " has split a partition between two batches");
+        }
         cluster.countEvent("index_lookup");
         Column column = index.getIndex().getColumn(table);
         for (int rowNumber = 0; rowNumber < Parcels.ROW_COUNT; rowNumber++) {
@@ -267,6 +281,12 @@ final class IndexClients {
             long matchCount = candidates.stream()
                     .filter(candidate -> Arrays.equals(candidate, key))
                     .count();
+            if (matchCount == 0
+                    && batches.stream()
+                            .anyMatch(batch -> batch.scannedKeys() != null
+                                    && batch.scannedKeys().contains(key))) {
+                continue;
+            }
             boolean mayOverflow = matchCount == 1
                     && rowNumber == OVERFLOW_ROW_NUMBER
                     && column.type().isMultiCell();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.cluster.Machine;
@@ -16,6 +17,7 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +128,40 @@ final class OldViewKeyTest {
     @Test
     void recreationWithTheSameBoundWaitsForNoNode() {
         assertThat(recreateViewWithoutReader(8000)).isTrue();
+    }
+
+    @Test
+    void dropOfALaggingIndexWaitsForAnIsolatedNode() {
+        assertThatThrownBy(() -> dropIndexWithoutReader(Map.of("max_staleness", "1h")))
+                .hasMessageContaining("former max_staleness of 3600 s");
+    }
+
+    @Test
+    void dropOfAnIndexWithoutMaxStalenessWaitsForNoNode() {
+        assertThat(dropIndexWithoutReader(Map.of())).isTrue();
+    }
+
+    private boolean dropIndexWithoutReader(Map<String, String> options) {
+        Table index = new IndexDefinition(
+                        "by_driver_index", Shipments.DRIVER, IndexDefinition.Target.WHOLE_VALUE, null, options)
+                .createView(
+                        DRIVER_VIEW.id() + 1,
+                        Shipments.TABLE,
+                        Duration.ofHours(1).toMillis(),
+                        1);
+        cluster.waitFor(
+                cluster.call(writer, node -> node.getDatabase().changeSchema(schema -> schema.withTable(index))));
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.getCluster().getNetwork().isolate(reader.getAddress());
+        cluster.runFor(Duration.ofSeconds(3));
+        return cluster.waitFor(cluster.call(
+                writer,
+                node -> node.getDatabase()
+                        .changeSchema(schema -> schema.withContent(
+                                schema.keyspaces(),
+                                schema.tables().stream()
+                                        .filter(table -> !table.isIndex())
+                                        .toList()))));
     }
 
     private boolean recreateViewWithoutReader(long maxStalenessMillis) {

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A schema statement. It is checked when it executes, against the latest schema rather than this node's copy. */
 public record SchemaPlan(SchemaStatement statement) implements Plan {
@@ -101,19 +102,22 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         };
     }
 
+    /** The table of a dropped index is no longer known, so that statement waits for all in its keyspace. */
     private CompletableFuture<Void> awaitMaxStaleness(Execution execution) {
-        Table view = statement instanceof AlterView || statement instanceof CreateView
-                ? execution
-                        .database()
-                        .getMetadata()
-                        .schema()
-                        .findTable(
-                                statement.keyspace(),
-                                ((TableStatement) statement).table().name())
-                : null;
-        return view == null
-                ? CompletableFuture.completedFuture(null)
-                : execution.database().awaitMaxStalenessOnAllNodes(view.getQualifiedName());
+        Schema schema = execution.database().getMetadata().schema();
+        Stream<Table> tables = switch (statement) {
+            case AlterView _, CreateView _, CreateTable _, SchemaStatement.CreateIndex _ ->
+                Stream.ofNullable(schema.findTable(
+                        statement.keyspace(),
+                        ((TableStatement) statement).table().name()));
+            case SchemaStatement.DropIndex _ ->
+                schema.listNamedTables().stream()
+                        .filter(table -> !table.isView() && table.keyspace().equals(statement.keyspace()));
+            default -> Stream.empty();
+        };
+        return CompletableFuture.allOf(
+                tables.map(table -> execution.database().awaitMaxStalenessOnAllNodes(table.getQualifiedName()))
+                        .toArray(CompletableFuture<?>[]::new));
     }
 
     private boolean wasNameDropped(Schema schema) {

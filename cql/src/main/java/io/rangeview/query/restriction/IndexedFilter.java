@@ -7,6 +7,7 @@ import io.rangeview.query.parse.Expression;
 import io.rangeview.query.parse.Relation;
 import io.rangeview.query.term.Scope;
 import io.rangeview.query.term.Term;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.IndexDefinition;
 import io.rangeview.schema.IndexDefinition.Target;
@@ -61,7 +62,10 @@ public record IndexedFilter(Table index, RowFilter filter) {
         return restrictions;
     }
 
-    /** Returns null if the filter has too many values. */
+    /**
+     * Returns null if the filter has too many values, or several of a column outside the primary key. Each value's entries are read at
+     * another time, so a row that changes from one value to another could be among neither.
+     */
     private IndexLookup.@Nullable Restriction bindOperands(Table table, Scope scope) {
         List<List<byte[]>> operands = filter.alternatives().evaluateTuples(scope);
         if (operands.size() * Objects.requireNonNull(index.view()).bucketCount() > MAX_READS_PER_FILTER) {
@@ -85,8 +89,14 @@ public record IndexedFilter(Table index, RowFilter filter) {
         }
         List<CqlType> types =
                 definition.target().getTermTypes(definition.getColumn(table).type());
-        List<Long> termHashes =
-                operands.stream().map(term -> IndexKeys.hashTerm(types, term)).toList();
+        List<Long> termHashes = operands.stream()
+                .map(term -> IndexKeys.hashTerm(types, term))
+                .distinct()
+                .toList();
+        ColumnKind kind = definition.getColumn(table).kind();
+        if (termHashes.size() > 1 && kind != ColumnKind.PARTITION_KEY && kind != ColumnKind.CLUSTERING) {
+            return null;
+        }
         // Without an operand no row matches, so any termHash gives the right result.
         return new IndexLookup.Restriction(index, termHashes.isEmpty() ? List.of(Long.MIN_VALUE) : termHashes);
     }
