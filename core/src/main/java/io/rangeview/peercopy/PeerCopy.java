@@ -22,7 +22,9 @@ import io.rangeview.view.subscriber.ViewRangeId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,9 @@ final class PeerCopy implements PeerTransfer.Listener {
 
     private boolean areSegmentsStored;
     private boolean isRepairScheduled;
+
+    /** The peers that may lack rows and have not stored that yet. */
+    private int pendingNotificationCount;
 
     private enum Stage {
         AWAITING_ACCESS,
@@ -119,13 +124,17 @@ final class PeerCopy implements PeerTransfer.Listener {
         if (stage != Stage.COPYING || transfer != null || !hasSpaceForPart()) {
             return;
         }
+        if (pendingNotificationCount > 0 && !isRepairScheduled) {
+            scheduleRepair("a peer has not confirmed its drift, so a repair checks it");
+            return;
+        }
         List<Long> peerIds = selector.selectPeers();
         if (selector.getMode() == PeerSelector.Mode.FROM_BASE) {
             LOGGER.warn(
                     "View {} range {}: no peer can be copied; rebuilding it from the base", id.viewId(), id.range());
             rebuildFromBase();
         } else if (!peerIds.isEmpty() && selector.getMode() == PeerSelector.Mode.UNCONFIRMED && !isRepairScheduled) {
-            scheduleRepair();
+            scheduleRepair("no two peers can be compared; copying one, and a repair checks the copy");
         } else if (!peerIds.isEmpty()) {
             environment
                     .views()
@@ -139,7 +148,7 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     /** The metadata holds the repair before the first unconfirmed row is stored, so no crash can lose it. */
-    private void scheduleRepair() {
+    private void scheduleRepair(String cause) {
         stage = Stage.BUSY;
         var report =
                 new MetadataCommand.ReportUnconfirmedCopy(environment.runtime().nodeId());
@@ -151,10 +160,7 @@ final class PeerCopy implements PeerTransfer.Listener {
                             stage = Stage.COPYING;
                             isRepairScheduled = result != null && result.isAccepted();
                             if (isRepairScheduled) {
-                                LOGGER.warn(
-                                        "View {} range {}: no two peers can be compared; copying one, and a repair checks the copy",
-                                        id.viewId(),
-                                        id.range());
+                                LOGGER.warn("View {} range {}: {}", id.viewId(), id.range(), cause);
                             }
                         },
                         environment.getLoop());
@@ -205,18 +211,49 @@ final class PeerCopy implements PeerTransfer.Listener {
             return;
         }
 
-        if (!result.differingSegments().isEmpty()) {
-            LOGGER.warn(
-                    "View {} range {}: nodes {} differ in the segments from base ranges {}; one has drifted, so both rebuild them",
-                    id.viewId(),
-                    id.range(),
-                    current.getPeerIds(),
-                    result.differingSegments());
-            environment.reportDriftedSegments(result.differingSegments().cardinality());
-            var request = new PeerCopyRequest.Rebuild(id, result.differingSegments());
-            current.getPeerIds()
-                    .forEach(peerId -> DriftNotification.notifyPeer(environment, endpoint, peerId, request));
+        if (result.differingSegments().isEmpty()) {
+            acceptComparison(current, result);
+        } else {
+            reportDifference(current, result);
         }
+    }
+
+    /**
+     * The copy continues only once both peers have stored the finding. So a restart cannot lose it: the copy then compares them again, or
+     * schedules a repair.
+     */
+    private void reportDifference(PeerTransfer current, PeerComparison.Result result) {
+        List<Long> peerIds = current.getPeerIds();
+        LOGGER.warn(
+                "View {} range {}: nodes {} differ in the segments from base ranges {}; one has drifted, so both rebuild them",
+                id.viewId(),
+                id.range(),
+                peerIds,
+                result.differingSegments());
+        environment.reportDriftedSegments(result.differingSegments().cardinality());
+
+        Set<Long> pendingPeerIds = new HashSet<>(peerIds);
+        var request = new PeerCopyRequest.Rebuild(id, result.differingSegments());
+        pendingNotificationCount += peerIds.size();
+        for (long peerId : peerIds) {
+            Runnable completion = () -> {
+                pendingNotificationCount--;
+                pendingPeerIds.remove(peerId);
+                if (pendingPeerIds.isEmpty() && !current.isClosed()) {
+                    acceptComparison(current, result);
+                }
+            };
+            Runnable failureHandler = () -> {
+                if (!current.isClosed()) {
+                    handleFailure(false);
+                }
+            };
+            DriftNotification.notifyPeer(
+                    environment, endpoint, peerId, request, new DriftNotification.Listener(completion, failureHandler));
+        }
+    }
+
+    private void acceptComparison(PeerTransfer current, PeerComparison.Result result) {
         List<CopiedSegment> segments = new ArrayList<>(result.segments());
         unrebuiltSegments.stream().forEach(baseRange -> segments.set(baseRange, CopiedSegment.REJECTED));
         checkpoint = checkpoint.addSnapshot(segments);
