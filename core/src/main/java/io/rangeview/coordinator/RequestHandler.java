@@ -48,7 +48,7 @@ final class RequestHandler {
             ReplacedValues replacedValues) {
         this.environment = environment;
         this.baseReader = new BaseReader(
-                environment.runtime().loop(), readThrottle, viewReader.getRetainedSnapshots(), environment.metadata());
+                environment.runtime(), readThrottle, viewReader.getRetainedSnapshots(), environment.metadata());
         this.changeReader = new ChangeReader(
                 readThrottle,
                 environment.counters(),

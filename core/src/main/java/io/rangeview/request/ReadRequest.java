@@ -23,7 +23,7 @@ import java.util.List;
  * @param includesStaticOnlyRows whether a partition with static cells and no live row yields one row, whose clustering
  *     and regular columns are null, if {@code keys} includes the partition's start
  * @param nowSeconds the Unix time at which values are tested for expiry; the coordinator sets it
- * @param provenSeconds the Unix time up to which the rows include every acknowledged write. A view replica sets it, and
+ * @param provenSeconds the Unix time up to which the rows include every acknowledged write. The replica sets it, and
  *     it is not encoded
  * @param suspectedPauseMicros how much time the coordinator's clocks may have missed; 0 if another clock has confirmed its time
  * @param uncertaintySeconds how far the true time may be after {@code nowSeconds}. A read that depends on an expiry in between is refused

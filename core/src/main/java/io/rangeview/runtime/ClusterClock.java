@@ -26,6 +26,9 @@ public final class ClusterClock {
     /** Clocks that are further apart than this disagree. */
     public static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
+    /** How far apart two nodes' cluster times can be while they are certain: a round of votes at the highest tolerated drift. */
+    public static final long MAX_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(150);
+
     /**
      * The pause that a node assumes if no other clock confirms its time. It is the default {@code max_staleness} and the default
      * role lease, so that it ends both.
@@ -79,6 +82,22 @@ public final class ClusterClock {
     /** Returns {@link #getUncertaintyMicros}, rounded up. */
     public long getUncertaintySeconds() {
         return Math.ceilDiv(getUncertaintyMicros(), TimeUnit.SECONDS.toMicros(1));
+    }
+
+    /** Returns whether the time is certain, and another node's time of {@code seconds} is at most {@link #MAX_SKEW_MICROS} ahead of it. */
+    public boolean isWithinSkewOf(long seconds) {
+        return isSynchronized() && getUncertaintyMicros() == 0 && seconds <= computeLatestSeconds();
+    }
+
+    /** Returns the latest second that any node's time can have reached. */
+    public long computeLatestSeconds() {
+        return TimeUnit.MICROSECONDS.toSeconds(getTimeMicros() + MAX_SKEW_MICROS);
+    }
+
+    /** Returns how long it takes until every node's time has reached {@code seconds}, which is at most {@link #computeLatestSeconds}. */
+    public long computeSkewDelayNanos(long seconds) {
+        long delayMicros = TimeUnit.SECONDS.toMicros(seconds) + MAX_SKEW_MICROS - getTimeMicros();
+        return TimeUnit.MICROSECONDS.toNanos(Math.clamp(delayMicros, 0, 2 * MAX_SKEW_MICROS));
     }
 
     /** Returns how far the local wall clock is ahead of the cluster time. */

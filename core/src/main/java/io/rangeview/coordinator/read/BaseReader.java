@@ -5,7 +5,9 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
-import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreReader;
@@ -15,9 +17,11 @@ import io.rangeview.table.read.RowReader;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.UnprovenExpiryException;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +31,37 @@ import org.jspecify.annotations.Nullable;
  * among those of view reads, so that one limit covers both. See journal/bugs/cql/partition-isolation.md.
  */
 public record BaseReader(
-        EventLoop loop,
+        ShardRuntime runtime,
         ReadThrottle readThrottle,
         RetainedSnapshots retainedSnapshots,
         Supplier<ClusterMetadata> metadata) {
-    /** @param result null if the read must start again, because a write has passed a batch for which it did not wait */
+    /**
+     * @param result null if the read must start again: a write has passed a batch for which it did not wait, or it has met an expiry
+     * @param unprovenExpirySeconds that expiry in its {@link ExpiryWindow}, or 0
+     */
     private record ReadOutcome(
-            @Nullable ReadResult result, @Nullable ViewSnapshot snapshot) {}
+            @Nullable ReadResult result, @Nullable ViewSnapshot snapshot, long unprovenExpirySeconds) {}
+
+    /**
+     * What a read has waited for.
+     *
+     * @param startIndex the applied index at its arrival
+     * @param isLocked whether keys that only a later request reads have an intent that has not ended
+     * @param hasDueExpiry whether some row of the range may expire within {@code window}
+     */
+    private record ReadStart(
+            long startIndex, ExpiryWindow window, Predicate<KeyRange> isLocked, boolean hasDueExpiry) {}
 
     /** What all reads of one snapshot share. Its values expire at the time of the first. */
-    private record SnapshotState(BaseReplica replica, UnaryOperator<StoreReader> deleteMask, long nowSeconds) {
+    private record SnapshotState(
+            BaseReplica replica,
+            UnaryOperator<StoreReader> deleteMask,
+            ExpiryWindow window,
+            Predicate<KeyRange> isLocked) {
         ReadResult readRows(StoreReader snapshot, boolean isNarrowed, ReadRequest request, ReadThrottle.Read read) {
             // A narrowed snapshot lacks the change log that validates the spans.
             StoreReader rows = isNarrowed ? snapshot : replica.getDeletedSpans().skipDeletedRows(snapshot);
-            ReadResult result = read.readBaseRows(deleteMask.apply(rows), request.withNowSeconds(nowSeconds));
+            ReadResult result = read.readBaseRows(deleteMask.apply(rows), window.applyTo(request));
             if (result.hasBaseReferences()) {
                 throw new DriftException("a base row has a base reference, which only view rows can have");
             }
@@ -50,33 +71,66 @@ public record BaseReader(
 
     /** Reads from a new snapshot, which includes every acknowledged write. */
     public void readBase(BaseReplica replica, ReadRequest request, long deadlineNanos, Consumer<Reply> callback) {
-        if (replica.getDamagedTables().containsTable(request.tableId())) {
-            callback.accept(Reply.createUnavailable(replica.describeDamage()));
+        Reply damageRefusal = replica.findDamageRefusal(request.tableId());
+        if (damageRefusal != null) {
+            callback.accept(damageRefusal);
             return;
         }
         long startIndex = replica.getAppliedIndex();
+        ExpiryWindow window = ExpiryWindow.create(runtime.clusterClock(), request);
+        Consumer<Predicate<KeyRange>> reader = isLocked -> {
+            boolean hasDueExpiry =
+                    !window.isEmpty() && replica.getPendingWork().nextExpirySeconds() <= window.nowSeconds();
+            submitRead(
+                    replica,
+                    request,
+                    new ReadStart(startIndex, window, isLocked, hasDueExpiry),
+                    deadlineNanos,
+                    callback);
+        };
         replica.confirmRead(request.keys(), refusal -> {
             if (refusal != null) {
                 callback.accept(refusal);
-                return;
+            } else if (request.retention().isUnconditional()) {
+                replica.awaitRecentIntents(getReadableKeys(request), reader);
+            } else {
+                reader.accept(_ -> false);
             }
-            if (acceptsWritesToPredecessor(replica.getSchema().getSchema(), request)) {
-                callback.accept(Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
-                return;
+        });
+    }
+
+    /** Returns the keys of {@code request}, and those that later requests can read from its snapshot. */
+    private static KeyRange getReadableKeys(ReadRequest request) {
+        if (!request.retention().isUnconditional() || request.isScan()) {
+            return request.keys();
+        }
+        long token = RowKeys.getToken(request.keys().start());
+        return RowKeys.getTokenKeyRange(request.tableId(), token, token);
+    }
+
+    private void submitRead(
+            BaseReplica replica, ReadRequest request, ReadStart start, long deadlineNanos, Consumer<Reply> callback) {
+        if (acceptsWritesToPredecessor(replica.getSchema().getSchema(), request)) {
+            callback.accept(Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
+            return;
+        }
+        ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
+        read.submit(() -> CheckedRead.run(() -> readNewSnapshot(replica, start, request, read)), outcome -> {
+            if (outcome.driftCause() != null) {
+                replica.reportDrift(outcome.driftCause());
             }
-            ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
-            read.submit(() -> CheckedRead.run(() -> readNewSnapshot(replica, startIndex, request, read)), outcome -> {
-                if (outcome.driftCause() != null) {
-                    replica.reportDrift(outcome.driftCause());
-                }
-                ReadOutcome rows = outcome.value();
-                if (rows != null && rows.result() == null) {
-                    readBase(replica, request, deadlineNanos, callback);
-                    return;
-                }
+            ReadOutcome rows = outcome.value();
+            if (rows != null && rows.unprovenExpirySeconds() != 0) {
+                runtime.loop()
+                        .schedule(
+                                runtime.clusterClock().computeSkewDelayNanos(rows.unprovenExpirySeconds()),
+                                () -> readBase(replica, request, deadlineNanos, callback));
+            } else if (rows != null && rows.result() == null) {
+                readBase(replica, request, deadlineNanos, callback);
+            } else {
                 replica.confirmNoMissedUpdate(
                         isComplete -> callback.accept(finishRead(replica, request, rows, isComplete)));
-            });
+            }
         });
     }
 
@@ -110,7 +164,14 @@ public record BaseReader(
 
     private static Reply readRetainedSnapshot(
             @Nullable ViewSnapshot snapshot, ReadRequest request, ReadThrottle.Read read) {
-        ReadResult result = snapshot == null ? null : snapshot.readRows(request, read);
+        ReadResult result;
+        try {
+            result = snapshot == null ? null : snapshot.readRows(request, read);
+        } catch (UnprovenExpiryException _) {
+            return new Reply.Failure(new RequestException(
+                    RequestException.Kind.UNAVAILABLE,
+                    "A value expired while the snapshot of this page was opened; retry the read"));
+        }
         if (result == null) {
             return new Reply.Failure(new RequestException(
                     RequestException.Kind.UNAVAILABLE,
@@ -123,27 +184,36 @@ public record BaseReader(
     }
 
     private ReadOutcome readNewSnapshot(
-            BaseReplica replica, long startIndex, ReadRequest request, ReadThrottle.Read read) {
+            BaseReplica replica, ReadStart start, ReadRequest request, ReadThrottle.Read read) {
         long deleteVersion = replica.getPendingDeletes().getVersion();
         StoreSnapshot snapshot = replica.getStore().openSnapshot();
         ViewSnapshot retainedSnapshot = null;
         try {
-            if (replica.hasPassedPartAfter(startIndex, request.keys())) {
-                return new ReadOutcome(null, null);
+            if (replica.hasPassedPartAfter(start.startIndex(), getReadableKeys(request))) {
+                return new ReadOutcome(null, null, 0);
             }
             SnapshotState state = new SnapshotState(
                     replica,
                     replica.getPendingDeletes().loadMask(snapshot, deleteVersion, request.keys()),
-                    replica.computeReadSeconds(snapshot, request.nowSeconds()));
+                    start.window()
+                            .withNowSeconds(replica.computeReadSeconds(
+                                    snapshot, start.window().nowSeconds())),
+                    start.isLocked());
             ReadResult result = state.readRows(snapshot, false, request, read);
             if (request.requiresRetention(result) && !RowReader.endsBetweenPartitions(request, result)) {
+                if (start.hasDueExpiry()) {
+                    // A later request that met that expiry would have to restart its whole page.
+                    return new ReadOutcome(null, null, start.window().nowSeconds());
+                }
                 retainedSnapshot = new ViewSnapshot(
                         snapshot,
                         ViewSnapshot.getRetainedKeys(
                                 request, replica.getKeyspace().getRowKeys(request.tableId())),
                         createPageReader(state));
             }
-            return new ReadOutcome(result, retainedSnapshot);
+            return new ReadOutcome(result, retainedSnapshot, 0);
+        } catch (UnprovenExpiryException expiry) {
+            return new ReadOutcome(null, null, expiry.getExpirySeconds());
         } finally {
             if (retainedSnapshot == null) {
                 snapshot.close();
@@ -153,10 +223,17 @@ public record BaseReader(
 
     private ViewSnapshot.PageReader createPageReader(SnapshotState state) {
         return (snapshot, isNarrowed, request, read) -> {
+            if (state.isLocked().test(request.keys())) {
+                // A waiting read makes the range resolve the batch, so that a restart of the page can succeed.
+                runtime.loop().execute(() -> state.replica().confirmRead(request.keys(), _ -> {}));
+                throw new RequestException(
+                        RequestException.Kind.UNAVAILABLE,
+                        "An unfinished logged batch has locked rows of this page; retry the read");
+            }
             CheckedRead<ReadResult> result = CheckedRead.run(() -> state.readRows(snapshot, isNarrowed, request, read));
             String driftCause = result.driftCause();
             if (driftCause != null) {
-                loop.execute(() -> state.replica().reportDrift(driftCause));
+                runtime.loop().execute(() -> state.replica().reportDrift(driftCause));
             }
             return result.value();
         };

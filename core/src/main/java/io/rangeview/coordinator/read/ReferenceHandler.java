@@ -60,6 +60,11 @@ public record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replace
 
     private void readCurrentRow(
             BaseReplica replica, RangeRequest.CurrentRowRead request, long deadlineNanos, Consumer<Reply> callback) {
+        Reply damageRefusal = replica.findDamageRefusal(request.baseTableId());
+        if (damageRefusal != null) {
+            callback.accept(damageRefusal);
+            return;
+        }
         ReadRequest viewRead = request.viewRead();
         Consumer<Reply> checkedCallback = reply -> callback.accept(
                 replica.isPlanStale(viewRead.tableId(), viewRead.schemaVersion())

@@ -163,7 +163,11 @@ final class WriteApplier {
         if (table == null) {
             return new WriteOutcome(pending.id(), null);
         }
-        PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, state.getLeaderTimeMicros());
+        // Opening a row removes its expired values, which an unfinished part with conditions may still have to see.
+        long timeMicros = state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7)
+                ? state.getIntents().limitExpiryMicros(state.getLeaderTimeMicros())
+                : state.getLeaderTimeMicros();
+        PartitionEditor partition = new PartitionEditor(buffer, table, partitionPrefix, timeMicros);
         partition.includeEarlierDeletes(
                 PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), buffer, table));
         RequestException failure =

@@ -224,7 +224,11 @@ public final class RowProjector {
         byte[] key = RowKeys.getStaticRowKey(rowKey);
         if (staticRow == null || !Arrays.equals(key, staticRowKey)) {
             staticRowKey = key;
-            staticRow = decodeRow(key, store.get(Family.ROWS, key));
+            byte[] record = store.get(Family.ROWS, key);
+            if (record != null) {
+                checkExpiryIsProven(record);
+            }
+            staticRow = decodeRow(key, record);
         }
         return staticRow;
     }

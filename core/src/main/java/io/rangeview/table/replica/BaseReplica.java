@@ -41,6 +41,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -234,7 +235,7 @@ public final class BaseReplica {
 
     /**
      * Records the result of a scrub of this open replica, and runs {@code callback} once that is durable. A dry run leaves a drifted
-     * replica serving, but no view is copied from {@code tableIds}.
+     * replica in its group, but nothing is read or copied from {@code tableIds}.
      */
     public void storeDriftMarks(Set<Integer> tableIds, Runnable callback) {
         member.storeDriftMarks(tableIds, callback);
@@ -242,6 +243,16 @@ public final class BaseReplica {
 
     public boolean isMarkedAsDrifted(int tableId) {
         return member.isMarkedAsDrifted(tableId);
+    }
+
+    /** Returns the answer to a read of the table if its rows here are known to be wrong, and otherwise null. */
+    public @Nullable Reply findDamageRefusal(int tableId) {
+        if (damagedTables.containsTable(tableId)) {
+            return Reply.createUnavailable(describeDamage());
+        }
+        return isMarkedAsDrifted(tableId)
+                ? Reply.createUnavailable("a dry run has found drift in its replica; run 'rangeview repair'")
+                : null;
     }
 
     /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */
@@ -318,6 +329,14 @@ public final class BaseReplica {
         });
     }
 
+    /** As in {@link IntentMonitor}. Call this after {@link #confirmRead}. */
+    public void awaitRecentIntents(KeyRange keys, Consumer<Predicate<KeyRange>> callback) {
+        intents.awaitRecentIntents(keys, callback);
+        if (intents.hasWaiters()) {
+            member.handleCommit();
+        }
+    }
+
     /** Returns whether a read of {@code keys} that began at the applied index {@code startIndex} must start again. */
     public boolean hasPassedPartAfter(long startIndex, KeyRange keys) {
         return state.getIntents().getPassedParts().containsPartAfter(startIndex, keys);
@@ -382,7 +401,7 @@ public final class BaseReplica {
         // The cluster time may have been corrected since the last entry.
         return seconds == requestSeconds || !clock.isSynchronized()
                 ? requestSeconds
-                : Math.clamp(TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros()), requestSeconds, seconds);
+                : Math.clamp(clock.computeLatestSeconds(), requestSeconds, seconds);
     }
 
     private boolean containsIndex(StoreReader snapshot, long index) {

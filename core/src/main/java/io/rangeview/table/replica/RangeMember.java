@@ -239,6 +239,11 @@ public final class RangeMember implements StateMachine {
         return driftedTableIds.contains(tableId);
     }
 
+    private boolean hasDriftMarks(BaseReplica servingReplica) {
+        return !driftedTableIds.isEmpty()
+                && servingReplica.getSchema().listBaseTableIds().stream().anyMatch(driftedTableIds::contains);
+    }
+
     /** {@code callback} runs once {@code tableIds} are durable. */
     void storeDriftMarks(Set<Integer> tableIds, Runnable callback) {
         if (tableIds.isEmpty() && driftedTableIds.isEmpty()) {
@@ -312,6 +317,9 @@ public final class RangeMember implements StateMachine {
             replica.handleTick();
         } else if (receiver != null) {
             receiver.pinChangeLogsIfDue();
+        }
+        if (replica != null && hasDriftMarks(replica)) {
+            group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
         }
         if (replica != null && isSuspect) {
             reviewSuspectReplica(replica);

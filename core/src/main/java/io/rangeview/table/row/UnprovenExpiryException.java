@@ -1,6 +1,6 @@
 package io.rangeview.table.row;
 
-/** A read has met a view row that an expiry changes after the replica's oldest proof. The value may have been renewed since. */
+/** A read has met a row that an expiry changes after the time up to which its replica has every write. The value may have been renewed since. */
 public final class UnprovenExpiryException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

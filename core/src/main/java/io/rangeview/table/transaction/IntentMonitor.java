@@ -29,6 +29,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ public final class IntentMonitor {
 
     /** Only a log entry can let a blocked part pass a stalled one, so its coordinator asks again after this time. */
     static final long BLOCKED_VOTE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How long a read waits for an intent whose rows it may not need. */
+    private static final long OPTIONAL_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private static final int MAX_STEPS_PER_ROUND = 256;
     private static final int MAX_RUNNING_RECOVERIES = 256;
@@ -168,8 +172,7 @@ public final class IntentMonitor {
      * methods, it passes false to {@code callback} after a timeout, or if the replica closes.
      */
     public void awaitUnlocked(KeyRange keys, Consumer<Boolean> callback) {
-        Predicate<Intent> isBlocking =
-                intent -> intent.getStage() != Stage.DELETING && intent.locks().overlapsRead(keys);
+        Predicate<Intent> isBlocking = intent -> blocksRead(intent, keys);
         List<Long> indexes = listIndexes(isBlocking);
         indexes.forEach(index -> getProgress(index).delaysRequest = true);
         addWaiter(indexes, isBlocking, WAIT_TIMEOUT_NANOS, callback);
@@ -191,8 +194,33 @@ public final class IntentMonitor {
     }
 
     private boolean isUnappliedPart(Intent intent) {
-        return (intent.isUndecided() || intent.getStage() == Stage.COMMITTED)
+        return (intent.isUndecided()
+                        || intent.getStage() == Stage.COMMITTED
+                        || (intent.getStage() == Stage.QUEUED && intent.hasConditions()))
                 && !replica.isDamaged(intent.partition().tableId());
+    }
+
+    /**
+     * Waits briefly for the current intents that lock any of {@code keys}, except stalled ones. {@code callback} gets the test of whether
+     * a read needs one of the current intents that remain.
+     */
+    public void awaitRecentIntents(KeyRange keys, Consumer<Predicate<KeyRange>> callback) {
+        Predicate<Intent> isBlocking = intent -> blocksRead(intent, keys);
+        List<Long> indexes = listIndexes(isBlocking);
+        long nowNanos = nanosSupplier.getAsLong();
+        List<Long> recentIndexes = indexes.stream()
+                .filter(index -> nowNanos - getProgress(index).changeNanos < AWAITED_TIMEOUT_NANOS)
+                .toList();
+        addWaiter(recentIndexes, isBlocking, OPTIONAL_WAIT_NANOS, _ -> {
+            List<Intent> remainingIntents = indexes.stream()
+                    .flatMap(index -> Stream.ofNullable(table.findIntent(index)))
+                    .toList();
+            callback.accept(readKeys -> remainingIntents.stream().anyMatch(intent -> blocksRead(intent, readKeys)));
+        });
+    }
+
+    private static boolean blocksRead(Intent intent, KeyRange keys) {
+        return intent.getStage() != Stage.DELETING && intent.locks().overlapsRead(keys);
     }
 
     /** Waits until the committed part {@code partId} is applied in full. */

@@ -118,7 +118,21 @@ final class GatedRead {
         if (requirement.request().isSerial()
                 || requirement.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS
                 || (requirement.expirySeconds() != 0 && hasRecentProofs)) {
-            environment.control().requestProofs(requirement.request().tableId());
+            requestProofs();
+        }
+    }
+
+    /** Only a probe from after the skew of the clocks proves an expiry. */
+    private void requestProofs() {
+        int viewId = requirement.request().tableId();
+        long delayNanos = environment.runtime().clusterClock().computeSkewDelayNanos(requirement.expirySeconds());
+        if (delayNanos == 0) {
+            environment.control().requestProofs(viewId);
+        } else {
+            environment
+                    .runtime()
+                    .loop()
+                    .schedule(delayNanos, () -> environment.control().requestProofs(viewId));
         }
     }
 
@@ -139,8 +153,11 @@ final class GatedRead {
     /** Any view may have an expiry among its unread rows. But most have none, so a missing proof only delays this read. */
     private void awaitOptionalProof(List<SnapshotId> discardedIds) {
         environment.snapshotReader().releaseSnapshots(discardedIds);
-        ProofRequirement optionalRequirement = requirement.withCurrentSecond();
-        BooleanSupplier isProven = () -> optionalRequirement.isSatisfiedBy(getStatus());
+        BooleanSupplier isProven = () -> {
+            GateStatus status = getStatus();
+            return requirement.isSatisfiedBy(status)
+                    && requirement.request().nowSeconds() <= requirement.computeProvenSeconds(status);
+        };
         if (isProven.getAsBoolean()) {
             readSnapshot();
             return;

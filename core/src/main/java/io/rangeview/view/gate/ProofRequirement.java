@@ -60,7 +60,7 @@ record ProofRequirement(
 
     boolean isSatisfiedBy(GateStatus status) {
         return (isProvenAfterArrival(status) || (!request.isSerial() && isFresh(status, maxProofAgeNanos)))
-                && (expirySeconds == 0 || expirySeconds <= computeProvenSeconds(status));
+                && (expirySeconds == 0 || expirySeconds <= computeSkewFreeSeconds(status));
     }
 
     boolean isFresh(GateStatus status, long maxAgeNanos) {
@@ -69,12 +69,22 @@ record ProofRequirement(
 
     /** Returns a cluster time before which every acknowledged write is in a replica with the ready {@code status}. */
     long computeProvenSeconds(GateStatus status) {
+        long proofSeconds = TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status));
+        return isProvenAfterArrival(status) ? Math.max(proofSeconds, arrivalSeconds) : proofSeconds;
+    }
+
+    /** As {@link #computeProvenSeconds}, but it also holds by the time of every leader, which tests the conditions. */
+    long computeSkewFreeSeconds(GateStatus status) {
+        return runtime.clusterClock().isWithinSkewOf(arrivalSeconds)
+                ? TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status) - ClusterClock.MAX_SKEW_MICROS)
+                : computeProvenSeconds(status);
+    }
+
+    private long computeProofMicros(GateStatus status) {
         ClusterClock clock = runtime.clusterClock();
         long nowMicros =
                 clock.isSynchronized() ? clock.getTimeMicros() : TimeUnit.SECONDS.toMicros(request.nowSeconds());
-        long proofSeconds = TimeUnit.MICROSECONDS.toSeconds(
-                nowMicros - TimeUnit.NANOSECONDS.toMicros(ProofAge.computeNanos(runtime, status.oldestProof())));
-        return isProvenAfterArrival(status) ? Math.max(proofSeconds, arrivalSeconds) : proofSeconds;
+        return nowMicros - TimeUnit.NANOSECONDS.toMicros(ProofAge.computeNanos(runtime, status.oldestProof()));
     }
 
     List<String> createWarnings(GateStatus status) {

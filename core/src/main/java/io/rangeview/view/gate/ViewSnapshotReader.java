@@ -7,6 +7,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -180,7 +181,9 @@ final class ViewSnapshotReader {
                     ReadRequest request =
                             advanceToCurrentSecond(requirement.request()).withProvenSeconds(provenSeconds);
                     ReadResult result = read.readRows(
-                            generations.maskHiddenRows(snapshot), request, requirement.createWarnings(status));
+                            generations.maskHiddenRows(snapshot),
+                            allowForSkew(request, requirement, status),
+                            requirement.createWarnings(status));
                     if (request.requiresRetention(result)) {
                         retainedSnapshot = new ViewSnapshot(
                                 snapshot,
@@ -201,6 +204,15 @@ final class ViewSnapshotReader {
                 }
             }
         }
+    }
+
+    /** Makes the read fail at an expiry that a leader may not have reached, and if it is serial, at one that another node may have. */
+    private ReadRequest allowForSkew(ReadRequest request, ProofRequirement requirement, GateStatus status) {
+        ClusterClock clock = runtime.clusterClock();
+        boolean looksAhead =
+                request.isSerial() && request.uncertaintySeconds() == 0 && clock.isWithinSkewOf(request.nowSeconds());
+        return (looksAhead ? request.withNowSeconds(clock.computeLatestSeconds()) : request)
+                .withProvenSeconds(requirement.computeSkewFreeSeconds(status));
     }
 
     /** A snapshot that was just opened may have a write that depends on an expiry after the start of {@code request}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.Condition;
 import io.rangeview.request.ConditionResult;
+import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
@@ -19,6 +20,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeaseRenewalTest {
@@ -116,6 +119,78 @@ final class LeaseRenewalTest {
 
         assertThat(result.isApplied()).isTrue();
         assertThat(cluster.callNode(readerIndex, _ -> read).rowCount()).isOne();
+    }
+
+    @ParameterizedTest(name = "readsView = {0}, skewMillis = {1}")
+    @CsvSource({"false, 80", "true, 80", "false, -80", "true, -80"})
+    void readAndConditionAgreeOnAnExpiryAlthoughTheirClocksDiffer(boolean readsView, int skewMillis) {
+        int leaderIndex = cluster.findLeaderIndex();
+        int readerIndex = (leaderIndex + 1) % 3;
+        Table table = readsView ? VIEW : Shipments.TABLE;
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        advanceToMillisOfSecond(skewMillis > 0 ? 930 : 1);
+        cluster.getMachine(readerIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(skewMillis));
+
+        boolean isLiveFirst = skewMillis > 0 ? cluster.countRows(readerIndex, table) == 1 : renewLease(leaderIndex);
+        boolean isLiveLater = skewMillis > 0 ? renewLease(leaderIndex) : cluster.countRows(readerIndex, table) == 1;
+
+        assertThat(isLiveLater).as("lease after a request found it expired").isEqualTo(isLiveFirst);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {940, 955, 970})
+    void readHidesNoLeaseThatABatchInABusyRowRenews(int renewalMillis) {
+        cluster.getCluster()
+                .getMachines()
+                .forEach(machine -> machine.getDisk().setLatencyNanos(TimeUnit.MILLISECONDS.toNanos(10)));
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+        advanceToMillisOfSecond(renewalMillis - 30);
+        var _ = startBatch(new RowOperation.Upsert(KEY, false, List.of(), List.of(), 0));
+        for (int read = 0; read < 10; read++) {
+            cluster.runFor(Duration.ofMillis(3));
+            reads.add(cluster.startScan(1, Shipments.TABLE));
+        }
+
+        CompletableFuture<ConditionalBatchResult> renewal = startBatch(createLease(1, 600));
+        for (int write = 0; write < 40; write++) {
+            cluster.runFor(Duration.ofMillis(3));
+            reads.add(cluster.startScan(write % 3, Shipments.TABLE));
+            var unrelatedWrite = new PartitionWrite(
+                    LEASES.id(), 1, KEY, List.of(new RowOperation.DeleteRow(List.of())), WriteTimestamp.NONE, true);
+            cluster.getMachine(0).callNode(node -> node.getDatabase().write(unrelatedWrite));
+        }
+
+        boolean wasHidden =
+                reads.stream().anyMatch(read -> cluster.callNode(1, _ -> read).rowCount() == 0);
+        assertThat(wasHidden && cluster.callNode(0, _ -> renewal).isApplied())
+                .as("renewal of a hidden lease")
+                .isFalse();
+    }
+
+    private CompletableFuture<ConditionalBatchResult> startBatch(RowOperation operation) {
+        List<PartitionWrite> parts = List.of(
+                new PartitionWrite(Shipments.TABLE.id(), 1, KEY, List.of(operation), WriteTimestamp.NONE, false)
+                        .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of())),
+                new PartitionWrite(
+                        LEASES.id(),
+                        1,
+                        List.of(Values.encodeInt(2)),
+                        List.of(new RowOperation.DeleteRow(List.of())),
+                        WriteTimestamp.NONE,
+                        false));
+        return cluster.callNode(
+                0, node -> CompletableFuture.completedFuture(node.getDatabase().writeBatchIf(parts)));
+    }
+
+    private boolean renewLease(int machineIndex) {
+        PartitionWrite renewal = new PartitionWrite(
+                        Shipments.TABLE.id(), 1, KEY, createAssignment(600), WriteTimestamp.NONE, true)
+                .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of()));
+        return cluster.callNode(machineIndex, node -> node.getDatabase().writeIf(renewal))
+                .isApplied();
     }
 
     private static List<RowOperation> createListEdit(ElementUpdate update, int ttlSeconds) {

@@ -5,6 +5,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class ClusterHealth {
             if (machine.isOldDiskDetectionRequired()) {
                 return machine + " has not noticed its old disk";
             }
-            if (!isServing(machine, metadata)) {
+            if (!isServing(machine, metadata, cluster.allowsDriftMarks())) {
                 return machine + " does not serve all its replicas: " + machine.getStatus();
             }
         }
@@ -59,7 +60,12 @@ public final class ClusterHealth {
         return problem;
     }
 
-    private static boolean isServing(Machine machine, ClusterMetadata metadata) {
+    private static boolean isOnlyDamaged(QuorumStatus quorum) {
+        return quorum.equals(new QuorumStatus(
+                quorum.groupId(), true, List.of(), QuorumStatus.WaitCause.DAMAGED_ROWS, quorum.awaitedNodeIds()));
+    }
+
+    private static boolean isServing(Machine machine, ClusterMetadata metadata, boolean allowsDriftMarks) {
         NodeStatus status = machine.getStatus();
         if (!machine.isRunning() || status == null) {
             return false;
@@ -75,7 +81,7 @@ public final class ClusterHealth {
                         .toList()
                         .equals(heldRanges)
                 && status.replicas().stream().allMatch(replica -> replica.isServing() && replica.leaderId() != 0)
-                && status.quorums().isEmpty()
+                && status.quorums().stream().allMatch(quorum -> allowsDriftMarks && isOnlyDamaged(quorum))
                 && (viewRangeCount == 0
                         || status.views().size() == metadata.schema().getViews().size())
                 && status.views().stream()

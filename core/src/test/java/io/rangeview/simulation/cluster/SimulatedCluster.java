@@ -38,6 +38,7 @@ public final class SimulatedCluster {
     private final RangeDrift rangeDrift;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
+    private boolean allowsDriftMarks;
     private boolean hasRangeFiles;
     private double workerPressure;
     private long loggedEventCount;
@@ -276,5 +277,14 @@ public final class SimulatedCluster {
 
     Collection<History> getHistories() {
         return historiesByTableId.values();
+    }
+
+    /** Lets a cluster count as healthy while its status reports the drift that a dry run has found. */
+    public void allowDriftMarks() {
+        allowsDriftMarks = true;
+    }
+
+    boolean allowsDriftMarks() {
+        return allowsDriftMarks;
     }
 }

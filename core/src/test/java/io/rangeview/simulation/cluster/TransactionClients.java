@@ -12,6 +12,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.ResendHash;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -301,6 +302,10 @@ final class TransactionClients {
     private void readPartition(Machine machine, Schema schema, RowId partition) {
         Table table = TransactionTables.findTable(schema, partition.tableIndex());
         int firstStop = random.nextBoolean() ? RowId.STATIC_STOP : random.nextInt(STOP_COUNT);
+        if (random.nextInt(4) == 0) {
+            readStopList(machine, schema, table, partition);
+            return;
+        }
         boolean isWhole = firstStop == RowId.STATIC_STOP;
         int endStop = isWhole ? STOP_COUNT : random.nextInt(firstStop, STOP_COUNT) + 1;
         KeyRange keys = isWhole
@@ -315,6 +320,43 @@ final class TransactionClients {
                 IntStream.range(firstStop, endStop)
                         .mapToObj(partition::withStop)
                         .toList());
+    }
+
+    /** Reads the first and the last stop from one snapshot, with a request for each, as for a clustering {@code IN}. */
+    private void readStopList(Machine machine, Schema schema, Table table, RowId partition) {
+        List<RowId> rows = List.of(partition.withStop(0), partition.withStop(STOP_COUNT - 1));
+        List<ReadRequest> requests = rows.stream()
+                .map(row -> TransactionTables.createRead(
+                        table,
+                        schema.version(),
+                        TransactionTables.getStopKeys(table, row.route(), row.stop(), row.stop() + 1)))
+                .toList();
+        long startNanos = simulator.getNowNanos();
+        String description = "read of two stops of " + table.name() + " through " + machine;
+        clients.send(
+                machine,
+                table.id(),
+                description,
+                database -> database.read(requests.getFirst().withSnapshots(SnapshotRetention.ALWAYS, List.of()))
+                        .thenCompose(first -> database.read(
+                                        requests.getLast().withSnapshots(SnapshotRetention.NEVER, first.snapshotIds()))
+                                .whenComplete((_, _) -> database.releaseSnapshots(first.snapshotIds()))
+                                .thenApply(last -> List.of(first, last))),
+                results -> {
+                    if (cluster.wasDamagedSince(startNanos)) {
+                        return;
+                    }
+                    cluster.countEvent("stop_list_read");
+                    Map<RowId, List<Integer>> writersByRow = TransactionTables.decodeWriters(
+                            partition.tableIndex(),
+                            results.stream()
+                                    .flatMap(
+                                            result -> TransactionTables.splitRows(requests.getFirst(), result).stream())
+                                    .toList());
+                    rows.forEach(row -> writersByRow.putIfAbsent(row, List.of()));
+                    addRead(description, false, startNanos, writersByRow);
+                },
+                failure -> isStalePlan(failure, table.id(), schema.version()));
     }
 
     private void readView(Machine machine, Schema schema) {

@@ -15,10 +15,12 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
+import io.rangeview.replication.QuorumStatus;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
@@ -172,6 +174,46 @@ final class PeerCopyTest {
         emptyTargetDisk();
 
         cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void rebuildsTheRowsThatAPeerWasFoundToLackAfterARestartBeforeItsNotification() {
+        Machine driftedPeer = cluster.getMachine(0);
+        removeViewRows(driftedPeer);
+        long driftedId = driftedPeer.getDisk().getNodeId();
+        AtomicBoolean isNotifying = new AtomicBoolean();
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        // A transfer's request is opaque, so the sending class identifies the first notification.
+        network.setObserver((channel, _) ->
+                isNotifying.compareAndSet(false, channel == Channel.PEER_COPY && isCalledBy("DriftNotification")));
+        network.setFilter((_, receiverId, channel, _) ->
+                isNotifying.get() && channel == Channel.PEER_COPY && receiverId == driftedId);
+        emptyTargetDisk();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(isNotifying).isTrue();
+
+        target.crash();
+        network.setFilter((_, _, _, _) -> false);
+        target.start();
+        cluster.waitUntilHealthy();
+
+        cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void readsNoBaseReplicaThatTheDryRunFoundDrifted() {
+        removeTargetBaseRows();
+
+        runDryRun();
+
+        assertThat(IntStream.range(0, RANGE_COUNT)
+                        .map(range -> cluster.waitFor(cluster.startRead(target, Shipments.TABLE, range, true))
+                                .rowCount())
+                        .sum())
+                .isEqualTo(ROW_COUNT);
+        assertThat(cluster.getStatus(target).quorums())
+                .filteredOn(quorum -> quorum.waitCause() == QuorumStatus.WaitCause.DAMAGED_ROWS)
+                .hasSize(RANGE_COUNT);
     }
 
     @Test
@@ -401,6 +443,7 @@ final class PeerCopyTest {
     }
 
     private void removeTargetBaseRows() {
+        cluster.getCluster().allowDriftMarks();
         SimulatedDisk disk = target.getDisk();
         ClusterMetadata metadata = target.getMetadata();
         var baseTable = metadata.schema().findTable(DRIVER_VIEW.view().baseTableId());
@@ -422,6 +465,11 @@ final class PeerCopyTest {
         WriteSet writes = new WriteSet();
         writes.deleteRange(Family.LARGE_CELLS, keys.start(), keys.end());
         machine.getDisk().getViewStore().write(writes);
+    }
+
+    private static boolean isCalledBy(String className) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith(className)));
     }
 
     private void removeViewRows(Machine machine) {

@@ -12,7 +12,9 @@ import static io.rangeview.table.transaction.TestWrites.requireDepot;
 import static io.rangeview.table.transaction.TestWrites.setDepot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.Condition;
 import io.rangeview.request.ConditionalBatchResult;
+import io.rangeview.request.Conditions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -364,6 +366,34 @@ final class TransactionTest {
 
         assertThat(ranges.readRow(1, STOP).cells().getFirst().stamp())
                 .isEqualTo(ranges.readRow(0, STOP).cells().getFirst().stamp());
+    }
+
+    @Test
+    void queuedConditionalWriteKeepsAValueThatALaterPartMustSee() {
+        for (int range = 0; range < 2; range++) {
+            var assignment = new RowOperation.Assignment(DEPOT, Values.encodeText("lease"));
+            ranges.write(createWrite(
+                    range,
+                    WriteTimestamp.NONE,
+                    new RowOperation.Upsert(
+                            List.of(Values.encodeInt(STOP)), false, List.of(assignment), List.of(), 1)));
+        }
+        PartitionWrite note = createWrite(1, WriteTimestamp.NONE, update(STOP, NOTE, "note"));
+        ranges.startTransaction(setDepot(2, "first"), note);
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
+        ranges.write(note.withConditions(
+                new Conditions(List.of(new Condition.RowExists(List.of(Values.encodeInt(STOP)), true)), List.of())));
+        var result =
+                ranges.startTransaction(requireDepot(setDepot(0, "a"), "lease"), requireDepot(setDepot(1, "a"), null));
+        ranges.deliverAll(isOfAttempt(1));
+
+        ranges.runFor(Duration.ofSeconds(1), _ -> false);
+        ranges.deliverAll();
+
+        assertThat(result.join().isApplied())
+                .as("batch that needs one of two simultaneous expiries")
+                .isFalse();
     }
 
     @Test

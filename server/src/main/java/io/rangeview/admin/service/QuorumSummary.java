@@ -91,7 +91,7 @@ final class QuorumSummary {
                 "the replica on " + nodes
                         + " is damaged, as its log describes, and no other has replaced it yet. Start the other"
                         + " replicas, which '" + wait.command()
-                        + "' lists, and end their waits. Only if every replica is"
+                        + "' lists, and end their waits. If a dry run has found the damage, run 'rangeview repair'. Only if every replica is"
                         + " damaged or lost, follow 'Drift' in docs/operations.md";
             case SOLE_VOTER ->
                 "waiting because " + nodes
