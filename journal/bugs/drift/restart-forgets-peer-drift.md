@@ -1,0 +1,21 @@
+# A restart forgot that a view replica lacked rows
+
+**Found by** an independent model tester (views).
+
+**How it showed.** A peer copy found that one of its two peers lacked 20 of 400 rows. The copying node restarted before that peer had the notification, and the
+peer kept answering with 380 rows.
+
+**Cause.** The notification was retried only in memory, while the copy continued and ended.
+
+**Fix.** The copy continues only once both peers have flushed the clearing of the segments. Until then its own replica is incomplete, which is durable, so a
+restart compares the peers again. If a notification fails, the copy also commits an automatic repair before its next attempt.
+
+**Rejected.** A record of the finding in the metadata would need a new feature version, and so this fix as well during an upgrade. A repair alone would leave
+the peer answering until its scan. The first test passed without the fix, because it dropped only the first message of the notification.
+
+**Tests.** `PeerCopyTest.rebuildsTheRowsThatAPeerWasFoundToLackAfterARestartBeforeItsNotification`.
+
+**Cost.** After a difference, the copy waits for one flush on each peer. A failed notification costs a full repair.
+
+**What remains.** If the peer stays unreachable until the copy has ended without it, and the copying node then restarts, the peer answers until that repair has
+scanned it.
