@@ -6,6 +6,6 @@
 
 **Cause.** The nodes of the previous release know of no later version.
 
-**Fix.** The command fails if a member is down while its own build has a later feature version than the active one. `upgrade` without `--finalize` still prints what those nodes report, with the node that is down.
+**Fix.** The command reports `UPGRADING`, and `--finalize` fails, if a member is down while its own build has a later feature version than the active one. The admin API of a node of the previous release still answers `FINALIZED`, which no later code can change.
 
 **Test.** `UpgradeCommandTest`.

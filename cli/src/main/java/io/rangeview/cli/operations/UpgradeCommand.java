@@ -9,7 +9,6 @@ import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.console.TextTable;
 import io.rangeview.codec.FeatureVersions;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,12 +37,13 @@ public final class UpgradeCommand extends BaseCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterClient client = connection.createClusterClient();
-        UpgradeStatus status = isFinalizationRequested
-                ? client.waitUntilFeatureVersionIsActive(
-                        client.connectToLiveNode().finalizeUpgrade().targetFeatureVersion())
-                : client.getUpgradeStatus();
-        if (isFinalizationRequested) {
-            checkFinalization(status);
+        UpgradeStatus status = considerDownNodes(
+                isFinalizationRequested
+                        ? client.waitUntilFeatureVersionIsActive(
+                                client.connectToLiveNode().finalizeUpgrade().targetFeatureVersion())
+                        : client.getUpgradeStatus());
+        if (isFinalizationRequested && status.state() == UpgradeStatus.State.UPGRADING) {
+            throw new CommandException("cannot finalize, because " + status.describeState());
         }
         if (isJson) {
             printJson(status);
@@ -54,16 +54,15 @@ public final class UpgradeCommand extends BaseCommand {
     }
 
     /** Nodes of an earlier release report no upgrade while all upgraded nodes are down. */
-    static void checkFinalization(UpgradeStatus status) {
-        List<String> downAddresses = status.nodes().stream()
-                .filter(node -> !node.live())
-                .map(NodeRelease::address)
-                .toList();
-        if (status.activeFeatureVersion() < FeatureVersions.SUPPORTED.latest() && !downAddresses.isEmpty()) {
-            throw new CommandException("feature version " + FeatureVersions.SUPPORTED.latest()
-                    + " is not active, and cannot be finalized while these nodes are down: "
-                    + String.join(", ", downAddresses));
-        }
+    static UpgradeStatus considerDownNodes(UpgradeStatus status) {
+        int latestVersion = FeatureVersions.SUPPORTED.latest();
+        boolean mayBeUpgrading = status.state() == UpgradeStatus.State.FINALIZED
+                && status.activeFeatureVersion() < latestVersion
+                && !status.nodes().stream().allMatch(NodeRelease::live);
+        return mayBeUpgrading
+                ? new UpgradeStatus(
+                        UpgradeStatus.State.UPGRADING, status.activeFeatureVersion(), latestVersion, status.nodes())
+                : status;
     }
 
     private void printStatus(UpgradeStatus status) {

@@ -1,7 +1,6 @@
 package io.rangeview.cli.operations;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.codec.FeatureVersions;
@@ -13,17 +12,19 @@ final class UpgradeCommandTest {
     private static final int LATEST_VERSION = FeatureVersions.SUPPORTED.latest();
 
     @Test
-    void finalizationFailsIfANodeThatIsDownMayHaveBeenUpgraded() {
-        assertThatThrownBy(() -> UpgradeCommand.checkFinalization(createStatus(LATEST_VERSION - 1, false)))
-                .hasMessageContaining("down: 127.0.0.2");
+    void upgradeIsUnfinishedIfANodeThatIsDownMayHaveBeenUpgraded() {
+        UpgradeStatus status = UpgradeCommand.considerDownNodes(createStatus(LATEST_VERSION - 1, false));
+
+        assertThat(status.state()).isEqualTo(UpgradeStatus.State.UPGRADING);
+        assertThat(status.describeState()).contains("start or remove 127.0.0.2");
     }
 
     @Test
-    void finalizationSucceedsIfNothingCanRemain() {
-        assertThatCode(() -> UpgradeCommand.checkFinalization(createStatus(LATEST_VERSION, false)))
-                .doesNotThrowAnyException();
-        assertThatCode(() -> UpgradeCommand.checkFinalization(createStatus(LATEST_VERSION - 1, true)))
-                .doesNotThrowAnyException();
+    void statusStaysIfNothingCanRemain() {
+        for (UpgradeStatus status :
+                List.of(createStatus(LATEST_VERSION, false), createStatus(LATEST_VERSION - 1, true))) {
+            assertThat(UpgradeCommand.considerDownNodes(status)).isEqualTo(status);
+        }
     }
 
     private static UpgradeStatus createStatus(int activeVersion, boolean isLive) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.request.PartitionWrite;
@@ -32,6 +33,7 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +89,27 @@ final class OutdatedMetadataRecoveryTest {
                 .isNotEmpty()
                 .as("values of the new column")
                 .containsOnlyNulls();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[roles of the other survivor]")
+    void survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), true)));
+        cluster.runFor(Duration.ofSeconds(2));
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        submitCommand(cluster, new MetadataCommand.DropRole("former"));
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(otherSurvivor.getMetadata().roles()).isEmpty();
+
+        Throwable failure = catchThrowable(() -> recoverMetadata(outdatedSurvivor, otherSurvivor));
+
+        assertThat(otherSurvivor.getMetadata().roles())
+                .as("roles of the other survivor")
+                .isEmpty();
+        assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
     }
 
     @Test

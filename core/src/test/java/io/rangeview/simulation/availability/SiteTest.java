@@ -5,7 +5,9 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataCommand.SetPreferredSite;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
@@ -19,6 +21,7 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.cluster.SiteLayout;
 import io.rangeview.simulation.cluster.SteadyLoad;
 import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +137,26 @@ final class SiteTest {
         cluster.runFor(Duration.ofSeconds(90));
 
         assertThat(countLeaders(List.of(cluster.getMachine(0)))).isZero();
+    }
+
+    /** The sites have 2, 1 and 1 nodes, so the survivors are a majority of each range, but not of the members. */
+    @Test
+    @ExpectedFailure(message = "[leaders in the preferred site]")
+    void leadersMoveToAnotherPreferredSiteAfterTheLargestIsLost() {
+        createCluster(4, false, EQUIDISTANT_SITES);
+        preferSite("site0");
+        listMachines("site0").forEach(Machine::crash);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        CommandResult result = cluster.waitFor(cluster.call(
+                cluster.getMachine(1),
+                node -> node.getMetadataService().submit(new MetadataCommand.SetPreferredSite("site1"))));
+        cluster.runFor(Duration.ofSeconds(40));
+
+        assertThat(result).isEqualTo(CommandResult.ACCEPTED);
+        assertThat(countLeaders(listMachines("site1")))
+                .as("leaders in the preferred site")
+                .isEqualTo(RANGE_COUNT);
     }
 
     @Test

@@ -4,15 +4,20 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -43,11 +48,40 @@ final class UnfinishedBatchProofTest {
         assertReadSucceedsDuringBatch();
     }
 
+    /** The batch writes only rows of driver 1. */
+    @Test
+    @ExpectedFailure(message = "[SERIAL read of the other partition]")
+    void succeedsInAnotherPartitionOfTheViewOfTheBatch() {
+        cluster.createView(DRIVER_VIEW);
+        Machine coordinator = startUnfinishedBatch();
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(DRIVER_VIEW, List.of(Values.encodeInt(2)), List.of()));
+        ReadRequest request = ModelRow.createRequest(
+                DRIVER_VIEW, coordinator.getMetadata().schema().version(), keys, false, 10, true);
+
+        CompletableFuture<ReadResult> read =
+                cluster.call(coordinator, node -> node.getDatabase().read(request));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.listRows(Shipments.TABLE)).hasSize(1);
+        assertThat(read).as("SERIAL read of the other partition").isCompleted();
+    }
+
     private void assertReadSucceedsDuringBatch() {
         cluster.waitFor(cluster.call(
                 cluster.getMachine(0),
                 node -> node.getDatabase().changeSchema(schema -> schema.withTable(OTHER_TABLE))));
         cluster.createView(OTHER_VIEW);
+        Machine coordinator = startUnfinishedBatch();
+
+        CompletableFuture<ReadResult> read = cluster.startRead(coordinator, OTHER_VIEW, 0, true);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.listRows(Shipments.TABLE)).hasSize(1);
+        assertThat(read).as("SERIAL read of the other view").isCompleted();
+    }
+
+    /** Returns its coordinator. */
+    private Machine startUnfinishedBatch() {
         Machine coordinator = getLeader(0);
         int remoteId = IntStream.range(1, 100)
                 .filter(id -> !getLeader(id).equals(coordinator))
@@ -61,12 +95,7 @@ final class UnfinishedBatchProofTest {
         List<PartitionWrite> parts = List.of(createPart(0), createPart(remoteId));
         var _ = cluster.call(coordinator, node -> node.getDatabase().writeBatch(parts));
         cluster.runFor(Duration.ofMillis(50));
-
-        CompletableFuture<ReadResult> read = cluster.startRead(coordinator, OTHER_VIEW, 0, true);
-        cluster.runFor(Duration.ofSeconds(1));
-
-        assertThat(cluster.listRows(Shipments.TABLE)).hasSize(1);
-        assertThat(read).as("SERIAL read of the other view").isCompleted();
+        return coordinator;
     }
 
     private PartitionWrite createPart(int id) {
