@@ -77,6 +77,15 @@ class StatusPageBrowserTest {
     }
 
     @Test
+    void doesNotLabelATotalAsOfAllNodesWhileOneIsDown() throws IOException {
+        browser.openPage("http://" + startServer(LargeCluster.createNode(), null), DESKTOP_WIDTH);
+        browser.waitForText("299 of 300 nodes up");
+
+        assertThat(browser.findElement("#retained-size").getDomProperty("textContent"))
+                .endsWith("on the live nodes");
+    }
+
+    @Test
     void showsTheDetailsOfATileAndACellWithoutAPointer() throws IOException {
         browser.openPage("http://" + startServer(LargeCluster.createNode(), null), PHONE_WIDTH);
         browser.waitForText(

@@ -33,8 +33,8 @@ export function renderFeatures(dashboard) {
   renderSection('sites', SITE_COLUMNS, dashboard.sites.length > 1 ? dashboard.sites : []);
   renderSection('change-streams', CHANGE_STREAM_COLUMNS, dashboard.change_streams);
   renderSection('retained-tables', RETAINED_TABLE_COLUMNS, dashboard.retained_tables.toReversed());
-  setText('change-stream-size', `${formatBytes(dashboard.change_stream_bytes)} on all nodes`);
-  setText('retained-size', `${formatBytes(retainedBytes)} on all nodes`);
+  setText('change-stream-size', `${formatBytes(dashboard.change_stream_bytes)} on the live nodes`);
+  setText('retained-size', `${formatBytes(retainedBytes)} on the live nodes`);
   const container = getElement('features');
   container.hidden = [...container.children].every((section) => section.hidden);
 }

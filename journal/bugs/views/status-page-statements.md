@@ -1,0 +1,11 @@
+# The status page says untrue things
+
+**Found by** an independent model tester (status page).
+
+**How it showed.** With a node down, sizes shrank but were labelled "on all nodes". The size of the change streams includes the archive's backlog. The page stays "Healthy" beside a backup whose verification has failed, gives no cause for a view that refuses reads for an oversized key, counts a built row once for each replica, credits a repair with drift in other tables, and shows a lag beyond its histogram as 4.1 s.
+
+**Cause.** Each figure is a counter or a job total that covers more, or less, than its label says.
+
+**Fix.** The two labels now say "on the live nodes". **The rest is open**, and no fix was tried.
+
+**Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest` each have an expected failure.
