@@ -58,6 +58,10 @@ final class ClockFaults {
                 + (wasHalfWrong ? maxOffsetMicros : Math.min(maxStartOffsetMicros, ClusterClock.TOLERANCE_MICROS));
     }
 
+    boolean hasSteppedClock() {
+        return maxOffsetMicros != 0;
+    }
+
     private void checkMinority() {
         long wrongCount = wrongMachines.stream().distinct().count();
         wasHalfWrong |= 2 * wrongCount >= cluster.getLatestMetadata().countActiveMembers();

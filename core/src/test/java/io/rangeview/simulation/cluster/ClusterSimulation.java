@@ -53,6 +53,7 @@ final class ClusterSimulation {
     private final @Nullable IndexClients indexClients;
     private final @Nullable CounterClients counterClients;
     private final @Nullable PipelineClients pipelineClients;
+    private final @Nullable ExpiryClients expiryClients;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -75,6 +76,9 @@ final class ClusterSimulation {
         this.pagingClient = new PagingClient(cluster, clients);
         this.ledgerClients = workload == Workload.LEDGER ? new LedgerClients(cluster, clients) : null;
         this.pipelineClients = workload == Workload.PIPELINES ? new PipelineClients(cluster, clients) : null;
+        this.expiryClients = workload == Workload.EXPIRIES
+                ? new ExpiryClients(cluster, clients, scenario == Scenario.OVERRIDE)
+                : null;
         this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
@@ -155,6 +159,11 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             pipelineClients.start();
         }
+        if (expiryClients != null) {
+            operator.changeSchema(Ledger::addTables);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            expiryClients.start();
+        }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -217,6 +226,9 @@ final class ClusterSimulation {
         }
         if (pipelineClients != null) {
             pipelineClients.stop();
+        }
+        if (expiryClients != null) {
+            expiryClients.stop();
         }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();

@@ -109,6 +109,15 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKeys("checked_episode", "refused_late_write");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CRASHES", "NETWORK"})
+    void readsAndConditionsAgreeOnEachExpiry(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.EXPIRIES, scenario.ordinal());
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKey("checked_expiry");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

@@ -17,5 +17,7 @@ enum Workload {
     /** As {@link #TRANSACTIONS}, with a continuous backup that is restored at random times. */
     ARCHIVE,
     /** As {@link #SHIPMENTS}, and the {@link PipelineClients}. */
-    PIPELINES
+    PIPELINES,
+    /** As {@link #SHIPMENTS}, and the {@link ExpiryClients}. */
+    EXPIRIES
 }
