@@ -23,6 +23,9 @@ client that has raised its timeout.
 | Running every request that may have been acknowledged | 2,216 of 6,948. The backlog was in the client, so the first reused id arrived seconds after the first timeout |
 | Also taking a timestamp before the answer as a timeout | 246 of 6,721, but `COPY FROM` failed: cqlsh sleeps between taking a timestamp and taking an id. Removed |
 
+**A bug of the first fix,** found by another independent model tester: after a pause of 12 s, all reads of 100 KB rows on a connection timed out for good. Held responses
+filled its `ReadWindow`, and reads that the client had abandoned then ran first. Neither counts there now.
+
 **Still open.** The driver can time out with a timely response unread in its socket, or with the request still in its own queue. The node gets the same bytes as from a client that has read
 the response. With a timeout below the default, a saturated client therefore still loses acknowledged batches. With the default, it must lag by over 2 s: one of five runs of the low-priority
 reads had 17 wrong results of 22,173, on a machine with a load of 3.5 for each core, and with the removed attempt in place. Three runs of the batches on these builds lost none, nor did two with 20 s.

@@ -202,6 +202,7 @@ final class ClientSession {
             ClientState arrivalClient = requests.startRead(request, client);
             readWindow.submitRead(
                     header.streamId(),
+                    () -> lateResponseGuard.isAbandoned(header),
                     () -> pauseGuard.submitRead(
                             RequestTracker.getTimestampMicros(request),
                             pauseMicros -> dispatchStatement(

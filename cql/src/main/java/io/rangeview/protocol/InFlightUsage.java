@@ -17,6 +17,9 @@ final class InFlightUsage {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final AtomicLong responseBytes = new AtomicLong();
 
+    /** The part of a connection's {@link #responseBytes} that does not wait for its socket. */
+    private final AtomicLong heldResponseBytes = new AtomicLong();
+
     private InFlightUsage(String scopeName, CqlLimits.InFlight limits, @Nullable InFlightUsage parent) {
         this.scopeName = scopeName;
         this.limits = limits;
@@ -97,6 +100,16 @@ final class InFlightUsage {
         if (parent != null) {
             parent.addResponseBytes(byteCount);
         }
+    }
+
+    /** Counts responses that the {@link LateResponseGuard} holds as unsent. */
+    void addHeldResponseBytes(long byteCount) {
+        heldResponseBytes.addAndGet(byteCount);
+        addResponseBytes(byteCount);
+    }
+
+    long getHeldResponseBytes() {
+        return heldResponseBytes.get();
     }
 
     int getRequestCount() {

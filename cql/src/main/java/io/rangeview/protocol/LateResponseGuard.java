@@ -203,6 +203,11 @@ final class LateResponseGuard {
         return request == null ? RequestPacer.WaitPolicy.DEFAULT : request;
     }
 
+    /** Returns whether the client has given the id of an unanswered request to another. */
+    boolean isAbandoned(FrameHeader header) {
+        return isEnabled && findRequest(header) == null;
+    }
+
     /** Returns whether {@link #submitResponse} would now hold the response. */
     boolean isLate(FrameHeader header) {
         Request request = isEnabled ? findRequest(header) : null;
@@ -229,7 +234,7 @@ final class LateResponseGuard {
         }
         request.heldWriter = writer;
         request.heldBytes = byteCount;
-        usage.addResponseBytes(byteCount);
+        usage.addHeldResponseBytes(byteCount);
         heldRequests.add(request);
         scheduleCheck();
     }
@@ -319,7 +324,7 @@ final class LateResponseGuard {
     }
 
     private void finishRequest(Request request) {
-        usage.addResponseBytes(-request.heldBytes);
+        usage.addHeldResponseBytes(-request.heldBytes);
         request.heldBytes = 0;
         request.heldWriter = null;
         request.isFinished = true;

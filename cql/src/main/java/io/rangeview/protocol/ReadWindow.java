@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.rangeview.flow.ServiceLimits;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 
@@ -28,7 +29,7 @@ final class ReadWindow {
     private boolean isExpiryScheduled;
     private boolean isStartQueued;
 
-    private record WaitingRead(int streamId, Runnable starter, Consumer<String> refuser) {}
+    private record WaitingRead(int streamId, BooleanSupplier isAbandoned, Runnable starter, Consumer<String> refuser) {}
 
     ReadWindow(Channel channel, InFlightUsage usage) {
         this.channel = channel;
@@ -36,14 +37,14 @@ final class ReadWindow {
     }
 
     /** Runs either {@code starter}, or {@code refuser} with the cause, now or later. */
-    void submitRead(int streamId, Runnable starter, Consumer<String> refuser) {
+    void submitRead(int streamId, BooleanSupplier isAbandoned, Runnable starter, Consumer<String> refuser) {
         if (waitingReads.isEmpty() && hasRoom()) {
             runningStreamIds.add(streamId);
             starter.run();
         } else if (usage.exceedsShareOfRequests()) {
             refuser.accept("the connection has reached its share of the node's requests in flight");
         } else {
-            waitingReads.addLast(new WaitingRead(streamId, starter, refuser));
+            waitingReads.addLast(new WaitingRead(streamId, isAbandoned, starter, refuser));
             scheduleExpiry();
         }
     }
@@ -69,6 +70,8 @@ final class ReadWindow {
             WaitingRead read = waitingReads.removeFirst();
             if (!channel.isActive()) {
                 read.refuser().accept("the connection is closed");
+            } else if (read.isAbandoned().getAsBoolean()) {
+                read.refuser().accept("the client has reused the stream id");
             } else {
                 runningStreamIds.add(read.streamId());
                 read.starter().run();
@@ -78,7 +81,7 @@ final class ReadWindow {
     }
 
     private boolean hasRoom() {
-        long unsentBytes = usage.getResponseBytes();
+        long unsentBytes = usage.getResponseBytes() - usage.getHeldResponseBytes();
         return unsentBytes + runningStreamIds.size() * expectedResultBytes < WINDOW_BYTES
                 && (unsentBytes == 0 || usage.findReachedResponseLimit() == null);
     }

@@ -180,6 +180,31 @@ final class LateResponseGuardTest {
     }
 
     @Test
+    void heldResponsesDelayNoOtherRead() {
+        guard.submitResponse(sendRequest(1, 9_000), 3 << 20, () -> {});
+
+        new ReadWindow(channel, usage).submitRead(2, () -> false, () -> writtenResponses.add("timely"), _ -> {});
+
+        assertThat(writtenResponses).containsExactly("timely");
+    }
+
+    @Test
+    void startsNoWaitingReadWhoseIdHasArrivedAgain() {
+        ReadWindow window = new ReadWindow(channel, usage);
+        usage.addResponseBytes(3 << 20);
+        for (String name : List.of("abandoned", "timely")) {
+            FrameHeader header = sendRequest(1, 0);
+            window.submitRead(1, () -> guard.isAbandoned(header), () -> writtenResponses.add(name), _ -> {});
+        }
+
+        usage.addResponseBytes(-(3 << 20));
+        window.requestStart();
+        advanceMillis(10);
+
+        assertThat(writtenResponses).containsExactly("timely");
+    }
+
+    @Test
     void releasesTheMemoryOfAClosedConnection() {
         answerRequest(sendRequest(1, 9_000), "late");
 
