@@ -238,6 +238,7 @@ public final class RowProjector {
         KeyRange keys = RowKeys.getClusteredRowKeys(staticKey);
         try (StoreIterator rows = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
             while (rows.next()) {
+                checkExpiryIsProven(rows.getValue());
                 if (decodeRow(rows.getKey(), rows.getValue()).isLive()) {
                     return true;
                 }
