@@ -102,6 +102,27 @@ class BackupIT {
     }
 
     @Test
+    void refusesBackupIntoUnmountedDirectoryOfArchive() throws Exception {
+        Path location = directory.resolve("mount");
+        runCommand("backup", "--to", location, "--continuous").assertSuccess();
+        long jobId = runCommand("status", "--json")
+                .parseJson()
+                .at("/backup/archive/job_id")
+                .asLong();
+        try {
+            Files.move(location, directory.resolve("mounted"));
+            Files.createDirectories(location);
+
+            runCommand("backup", "--to", location).assertFailure(1, "mount the location");
+            runCommand("backup", "--to", location, "--continuous").assertFailure(1, "mount the location");
+            assertThat(location.resolve("backups")).doesNotExist();
+        } finally {
+            runCommand("jobs", "cancel", jobId).assertSuccess();
+        }
+        runCommand("backup", "--to", location).assertSuccess();
+    }
+
+    @Test
     void undoesDeleteFromEarlierBackupAndRefusesDamagedOne() throws Exception {
         Path location = directory.resolve("weekly");
         List<String> expectedRows = readRows(session, "stops");

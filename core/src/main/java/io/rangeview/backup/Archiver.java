@@ -19,6 +19,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,7 @@ final class Archiver {
     void startCycles() {
         var _ = driver.steps().repeatStep(() -> {
             long startNanos = driver.environment().runtime().getNowNanos();
-            return driver.listFiles(Manifest.DIRECTORY)
+            return checkLocation()
                     .thenCompose(this::runCycle)
                     .handle((_, failure) -> {
                         if (failure != null) {
@@ -83,22 +85,40 @@ final class Archiver {
         });
     }
 
+    private CompletableFuture<Map<String, Long>> checkLocation() {
+        var ownerFile = new OwnerFile(driver.getMetadata().identity().clusterId());
+        return driver.steps()
+                .awaitResult(ownerFile.checkLocation(
+                        driver.getStorage(), driver.getOptions().location()));
+    }
+
     private CompletableFuture<Void> runCycle(Map<String, Long> sizesByName) {
-        String ownerFileName = new OwnerFile(driver.getMetadata().identity().clusterId()).getFileName();
-        if (!sizesByName.containsKey(ownerFileName)) {
-            throw new BackupException(
-                    BackupException.Kind.STORAGE,
-                    driver.getOptions().location() + "/" + ownerFileName
-                            + " is missing; mount the location, or back up to it again");
-        }
         List<String> backupNames = Manifest.listBackupNames(sizesByName);
-        return (lastBackupName == null ? resumeSeries(backupNames) : completedFuture(true))
-                .thenCompose(_ -> openNextSeries(backupNames))
+        return selectSeries(backupNames)
                 .thenCompose(_ -> writeRound())
                 .thenCompose(_ -> switchSeries() ? writeRound() : completedFuture(true))
                 .thenRun(() -> {
                     advanceTrimTime(backupNames);
                     requestBackupIfDue(backupNames);
+                });
+    }
+
+    /** An absent file counts only if the location is still mounted afterwards. */
+    private CompletableFuture<?> selectSeries(List<String> backupNames) {
+        SeriesWriter oldSeries = series;
+        SeriesWriter oldNextSeries = nextSeries;
+        String oldBackupName = lastBackupName;
+        return (lastBackupName == null ? resumeSeries(backupNames) : completedFuture(true))
+                .thenCompose(_ -> openNextSeries(backupNames))
+                .thenCompose(_ -> Objects.equals(oldBackupName, lastBackupName)
+                        ? completedFuture(true)
+                        : checkLocation().thenApply(_ -> true))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        series = oldSeries;
+                        nextSeries = oldNextSeries;
+                        lastBackupName = oldBackupName;
+                    }
                 });
     }
 
@@ -130,14 +150,29 @@ final class Archiver {
             return completedFuture(true);
         }
         String name = backupNames.getLast();
-        return driver.readManifest(name).handle((manifest, failure) -> {
-            rethrowUnless(BackupException.Kind.INVALID, failure);
+        if (series != null && series.getBackupName().equals(name)) {
+            // A later backup was deleted.
             lastBackupName = name;
-            nextSeries = manifest != null && manifest.schema().isArchived()
-                    ? SeriesWriter.startSeries(driver, name, manifest)
-                    : null;
-            return true;
-        });
+            nextSeries = null;
+            return completedFuture(true);
+        }
+        return driver.listRounds(name)
+                .thenCompose(found -> found.rounds().isEmpty()
+                        ? startSeries(name)
+                        : SeriesWriter.resumeSeries(driver, found).thenApply(Optional::of))
+                .handle((writer, failure) -> {
+                    rethrowUnless(BackupException.Kind.INVALID, failure);
+                    lastBackupName = name;
+                    nextSeries = failure == null ? writer.orElse(null) : null;
+                    return true;
+                });
+    }
+
+    private CompletableFuture<Optional<SeriesWriter>> startSeries(String backupName) {
+        return driver.readManifest(backupName)
+                .thenApply(manifest -> manifest.schema().isArchived()
+                        ? Optional.of(SeriesWriter.startSeries(driver, backupName, manifest))
+                        : Optional.empty());
     }
 
     private CompletableFuture<Boolean> writeRound() {

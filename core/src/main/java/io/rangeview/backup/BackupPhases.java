@@ -34,9 +34,8 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
      */
     private CompletableFuture<?> runUnlessComplete(Supplier<CompletableFuture<?>> step) {
         String backupName = driver.getOptions().backupName();
-        var ownerFile = new OwnerFile(driver.getMetadata().identity().clusterId());
         return driver.steps()
-                .awaitResult(ownerFile.reserveLocation(driver.getStorage(), getLocation()))
+                .awaitResult(getOwnerFile().checkLocation(driver.getStorage(), getLocation()))
                 .thenCompose(sizesByName -> {
                     if (sizesByName.containsKey(Manifest.getFileName(backupName))) {
                         return CompletableFuture.completedFuture(true);
@@ -91,7 +90,8 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
         String name = Manifest.getFileName(driver.getOptions().backupName());
         return checkFiles(manifest, 0)
                 .thenCompose(_ -> driver.steps().runOnWorker(() -> BackupFile.encodeJson(name, manifest)))
-                .thenCompose(file -> runUnlessComplete(() -> driver.getStorage().writeFile(getLocation(), name, file)));
+                .thenCompose(file -> runUnlessComplete(
+                        () -> getOwnerFile().writeFile(driver.getStorage(), getLocation(), name, file)));
     }
 
     /** A path that names another directory on each machine would otherwise give a backup that nobody can restore. */
@@ -116,6 +116,10 @@ record BackupPhases(Driver driver, CutHistory cutHistory) {
                                         + " are missing; all nodes must share the location");
                     }
                 });
+    }
+
+    private OwnerFile getOwnerFile() {
+        return new OwnerFile(driver.getMetadata().identity().clusterId());
     }
 
     private int getRangeCount() {

@@ -1,5 +1,6 @@
 package io.rangeview.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.format.ArchiveSeries;
@@ -7,6 +8,7 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Layer;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.RangeImage;
+import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import java.time.Instant;
@@ -75,15 +77,18 @@ final class BackupPruner {
     private boolean isSeriesRequired(ArchiveSeries series, long cutoffMicros) {
         return !hasSeriesBeforeCutoff
                 && !series.rounds().isEmpty()
-                && (series.rounds().getLast().endMicros() >= cutoffMicros || hasArchiveJob());
+                && (series.rounds().getLast().endMicros() >= cutoffMicros || mayContinue(series));
     }
 
-    private boolean hasArchiveJob() {
-        return driver.getMetadata().jobs().stream()
-                .filter(Job::isUnfinishedArchive)
-                .flatMap(job -> Stream.ofNullable(job.specification().backup()))
-                .anyMatch(
-                        options -> options.location().equals(driver.getOptions().location()));
+    /** The job may name the location by another path, so the end of the series identifies it too. */
+    private boolean mayContinue(ArchiveSeries series) {
+        Job job = driver.getMetadata().findArchiveJob();
+        return job != null
+                && (requireNonNull(job.specification().backup())
+                                .location()
+                                .equals(driver.getOptions().location())
+                        || series.rounds().getLast().endMicros()
+                                >= ArchiveProgress.fromJob(job).endMicros());
     }
 
     private CompletableFuture<?> keepBackup(String name, long cutoffMicros) {

@@ -13,13 +13,15 @@ import io.rangeview.backup.task.Task;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Schema;
-import io.rangeview.table.archive.ArchivedChange;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +29,49 @@ import org.jspecify.annotations.Nullable;
  * The state that a restore creates: a backup, or a backup and its archive up to a time. See journal/design/point-in-time-restore.md.
  *
  * <p>Each range contributes its entries up to that time. Those can include a part of a transaction whose other parts came later. So all
- * ranges add the parts of the transactions up to the latest such transaction's time, and repeat that until it no longer rises.
+ * ranges add the parts of the transactions up to the latest such transaction's time, and repeat that until it no longer rises. A transaction
+ * whose time is far after the requested one raises no bound, and is selected by its exact time.
  *
  * @param images by range index of the backup
  * @param cuts likewise, or empty for the backup alone
  */
 record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, List<RangeCut> cuts) {
     private static final int MAX_CUT_ITERATIONS = 32;
+
+    /** The transactions of a cut, as in {@link Task.FindCut}. */
+    private record Selection(
+            long transactionMicros, @Nullable SortedSet<Long> outlierMicros, boolean followsClockStep) {
+        static Selection createEmpty(Driver driver) {
+            boolean hasOutliers = driver.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
+            return new Selection(0, hasOutliers ? new TreeSet<>() : null, false);
+        }
+
+        /** @param arePrefixes whether {@code cuts} have only the entries up to the requested time */
+        Selection addTransactions(List<RangeCut> cuts, boolean arePrefixes) {
+            long maxMicros = transactionMicros;
+            SortedSet<Long> outliers = outlierMicros == null ? null : new TreeSet<>(outlierMicros);
+            for (RangeCut cut : cuts) {
+                maxMicros = Math.max(maxMicros, cut.maxTransactionMicros());
+                if (outliers != null) {
+                    outliers.addAll(requireNonNull(cut.outlierMicros()));
+                    RangeCut.checkOutlierCount(outliers.size());
+                }
+            }
+            return new Selection(
+                    maxMicros, outliers, arePrefixes ? outliers != null && !outliers.isEmpty() : followsClockStep);
+        }
+
+        /** Returns the round that has all parts of these transactions, or null. */
+        ArchiveSeries.@Nullable RoundName findRound(ArchiveSeries series, long timeMicros) {
+            ArchiveSeries.RoundName round = series.findRound(Math.max(timeMicros, transactionMicros));
+            if (round == null || outlierMicros == null || outlierMicros.isEmpty()) {
+                return round;
+            }
+            ArchiveSeries.RoundName laterRound = series.findRound(outlierMicros.last());
+            // The cluster time may take years to reach such a transaction again.
+            return laterRound == null && followsClockStep ? series.rounds().getLast() : laterRound;
+        }
+    }
 
     /** Every phase gets the same result, because the files that it reads never change. */
     static CompletableFuture<RestoreSource> readSource(Driver driver) {
@@ -43,7 +81,8 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                         ? completedFuture(
                                 new RestoreSource(manifest.schema(), manifest.roles(), manifest.ranges(), List.of()))
                         : driver.listRounds(options.backupName())
-                                .thenCompose(series -> findCuts(driver, manifest, series, 0, 1)));
+                                .thenCompose(series ->
+                                        findCuts(driver, manifest, series, Selection.createEmpty(driver), 1)));
     }
 
     @Nullable
@@ -66,34 +105,36 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
     }
 
     private static CompletableFuture<RestoreSource> findCuts(
-            Driver driver, Manifest manifest, ArchiveSeries series, long transactionMicros, int iteration) {
+            Driver driver, Manifest manifest, ArchiveSeries series, Selection selection, int iteration) {
         long timeMicros = driver.getOptions().restoreTimeMicros();
+        Instant time = Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
+        if (selection.transactionMicros() > timeMicros + RangeCut.MAX_PREPARE_DELAY_MICROS) {
+            throw BackupException.createInvalid(
+                    "the state at " + time + " includes a logged batch with a later cluster time;"
+                            + " run upgrade --finalize, or choose another time");
+        }
         ArchiveSeries.RoundName roundName =
-                timeMicros < manifest.timeMicros() ? null : series.findRound(Math.max(timeMicros, transactionMicros));
+                timeMicros < manifest.timeMicros() ? null : selection.findRound(series, timeMicros);
         if (roundName == null || iteration > MAX_CUT_ITERATIONS) {
             throw BackupException.createInvalid("the archive does not hold "
-                    + (transactionMicros == 0 ? "the changes up to " : "all logged batches that ran at ")
-                    + Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS) + "; choose another time");
+                    + (iteration == 1 ? "the changes up to " : "all logged batches that ran at ")
+                    + time + "; choose another time");
         }
         return driver.readJsonFile(roundName.getFileName(series.backupName()), ArchiveSeries.Round.class)
-                .thenCompose(round -> runCutTasks(driver, round, transactionMicros)
-                        .thenCompose(cuts -> {
-                            long maxMicros = cuts.stream()
-                                    .mapToLong(RangeCut::maxTransactionMicros)
-                                    .max()
-                                    .orElseThrow();
-                            return maxMicros > transactionMicros
-                                    ? findCuts(driver, manifest, series, maxMicros, iteration + 1)
-                                    : readSchema(driver, manifest, cuts)
-                                            .thenCombine(
-                                                    readRoles(driver, round),
-                                                    (schema, roles) ->
-                                                            new RestoreSource(schema, roles, manifest.ranges(), cuts));
-                        }));
+                .thenCompose(round -> runCutTasks(driver, round, selection).thenCompose(cuts -> {
+                    Selection newSelection = selection.addTransactions(cuts, iteration == 1);
+                    return !newSelection.equals(selection)
+                            ? findCuts(driver, manifest, series, newSelection, iteration + 1)
+                            : readSchema(driver, manifest, cuts)
+                                    .thenCombine(
+                                            readRoles(driver, round),
+                                            (schema, roles) ->
+                                                    new RestoreSource(schema, roles, manifest.ranges(), cuts));
+                }));
     }
 
     private static CompletableFuture<List<RangeCut>> runCutTasks(
-            Driver driver, ArchiveSeries.Round round, long transactionMicros) {
+            Driver driver, ArchiveSeries.Round round, Selection selection) {
         BackupOptions options = driver.getOptions();
         return new RangeTasks(
                         driver.withSeparateProgress(),
@@ -104,7 +145,9 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                                 ArchiveSeries.getRangeDirectory(options.backupName(), range),
                                 round.cursors().get(range).lastSegment(),
                                 options.restoreTimeMicros(),
-                                transactionMicros),
+                                selection.transactionMicros(),
+                                selection.outlierMicros(),
+                                selection.followsClockStep()),
                         true)
                 .runTasks()
                 .thenApply(results -> results.values().stream()
@@ -121,16 +164,8 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         }
         return driver.getStorage()
                 .readFile(driver.getOptions().location(), name)
-                .thenCompose(file -> driver.steps().runOnWorker(() -> {
-                    for (ArchiveSegment.Element element : ArchiveSegment.decodeFile(name, file)) {
-                        if (element.change() instanceof ArchivedChange.SchemaVersion change
-                                && change.version() == cut.schemaVersion()) {
-                            return change.decodeSchema();
-                        }
-                    }
-                    throw BackupException.createInvalid(
-                            "the archive is damaged: " + name + " lacks schema version " + cut.schemaVersion());
-                }));
+                .thenCompose(file ->
+                        driver.steps().runOnWorker(() -> ArchiveSegment.decodeSchema(name, file, cut.schemaVersion())));
     }
 
     private static CompletableFuture<List<Role>> readRoles(Driver driver, ArchiveSeries.Round round) {

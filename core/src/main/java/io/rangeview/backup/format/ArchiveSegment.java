@@ -2,9 +2,9 @@ package io.rangeview.backup.format;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.Schema;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.image.Image;
-import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a file with consecutive images of one range. The names link each segment to its predecessor, so the files of abandoned
@@ -39,17 +40,7 @@ public record ArchiveSegment(
     static final ArchiveSegment START = new ArchiveSegment(START_ID, START_ID, 0, 0, 0);
 
     /** One image of a segment. */
-    public record Element(long index, long timeMicros, ArchivedChange change) {
-        /** Returns the element with only the key and the digest delta of a row. */
-        public Element withoutValues() {
-            return change instanceof ArchivedChange.RowVersion(long digestDelta, RowMutation row)
-                    ? new Element(
-                            index,
-                            timeMicros,
-                            new ArchivedChange.RowVersion(digestDelta, RowMutation.createDelete(row.key(), List.of())))
-                    : this;
-        }
-    }
+    public record Element(long index, long timeMicros, ArchivedChange change) {}
 
     public String getFileName(String directory) {
         return "%s/%x-%x-%x-%x-%x.changes"
@@ -79,6 +70,25 @@ public record ArchiveSegment(
             chain.add(segment);
         }
         return chain.reversed();
+    }
+
+    /** Returns the name of the first segment of {@code chain} that ends with schema {@code version} or a later one; null for version 0. */
+    public static @Nullable String findSchemaFileName(List<ArchiveSegment> chain, String directory, long version) {
+        return chain.stream()
+                .filter(segment -> version != 0 && segment.schemaVersion() >= version)
+                .map(segment -> segment.getFileName(directory))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Throws a {@link BackupException} unless {@code file} has schema {@code version}. */
+    public static Schema decodeSchema(String name, byte[] file, long version) {
+        for (Element element : decodeFile(name, file)) {
+            if (element.change() instanceof ArchivedChange.SchemaVersion change && change.version() == version) {
+                return change.decodeSchema();
+            }
+        }
+        throw BackupException.createInvalid("the archive is damaged: " + name + " lacks schema version " + version);
     }
 
     /** Throws a {@link BackupException} if {@code file} is damaged. */

@@ -41,6 +41,11 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
         return "changes/" + backupName + "/" + range;
     }
 
+    /** Inverts {@link #getRangeDirectory}. */
+    public static String parseBackupName(String rangeDirectory) {
+        return rangeDirectory.substring(rangeDirectory.indexOf('/') + 1, rangeDirectory.lastIndexOf('/'));
+    }
+
     public static String getRoleFileName(String backupName, long roleVersion) {
         return getDirectory(backupName) + "/" + roleVersion + ".roles";
     }
@@ -62,11 +67,12 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
                                 .toList()));
     }
 
-    /** Returns the first round that covers {@code timeMicros} like all later ones, or null. Ends can fall, as the cluster time can. */
+    /** Of the rounds that cover {@code timeMicros} like all later ones, returns that with the lowest end, or null. Ends can fall, as the cluster time
+     * can, and a round with a higher end than a later one may precede {@code timeMicros}. */
     public @Nullable RoundName findRound(long timeMicros) {
         return rounds.reversed().stream()
                 .takeWhile(round -> round.startMicros() <= timeMicros && timeMicros <= round.endMicros())
-                .reduce((_, earlier) -> earlier)
+                .reduce((later, earlier) -> earlier.endMicros() <= later.endMicros() ? earlier : later)
                 .orElse(null);
     }
 }

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reserves a location for one cluster, so that its newest backup is never that of another. The cluster id is in the file's
- * name, so two clusters that reserve a location concurrently do not overwrite each other's file.
+ * name, so two clusters that reserve a location concurrently do not overwrite each other's file. It also proves that a directory is
+ * mounted, so only a request creates it, and no job.
  */
 public record OwnerFile(UUID clusterId) {
     private static final String SUFFIX = ".owner";
@@ -34,9 +35,31 @@ public record OwnerFile(UUID clusterId) {
         });
     }
 
+    /** As {@link #reserveLocation}, but it fails with kind {@code STORAGE} unless this file exists. */
+    public CompletableFuture<Map<String, Long>> checkLocation(BackupStorage storage, String location) {
+        return listOwnFiles(storage, location).thenApply(sizesByName -> {
+            if (!sizesByName.containsKey(getFileName())) {
+                throw createMissingFailure(location);
+            }
+            return sizesByName;
+        });
+    }
+
     /** Writes the file {@code name}, and fails unless this file is beside it. So nothing counts that went into an unmounted directory. */
     public CompletableFuture<?> writeFile(BackupStorage storage, String location, String name, byte[] content) {
-        return storage.writeFile(location, name, content).thenCompose(_ -> storage.readFile(location, getFileName()));
+        return storage.writeFile(location, name, content)
+                .thenCompose(_ -> storage.readFile(location, getFileName()))
+                .exceptionally(failure -> {
+                    BackupException cause = BackupException.fromFailure(failure);
+                    throw cause.getKind() == BackupException.Kind.INVALID ? createMissingFailure(location) : cause;
+                });
+    }
+
+    private BackupException createMissingFailure(String location) {
+        return new BackupException(
+                BackupException.Kind.STORAGE,
+                location + "/" + getFileName()
+                        + " is missing; mount the location, or cancel its jobs and back up to it again");
     }
 
     private CompletableFuture<Map<String, Long>> listOwnFiles(BackupStorage storage, String location) {

@@ -1,7 +1,9 @@
 package io.rangeview.backup.format;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directory of the segments
  * @param lastSegment no later one has such an entry
- * @param maxTransactionMicros of the transaction parts among those entries, or 0
+ * @param maxTransactionMicros of the transaction parts among those entries, without the outliers, or 0
  * @param schemaVersion the schema that those entries need, or 0 for that of the backup
  * @param schemaFileName the first segment that ends with that version or a later one; null for version 0
- * @param cleanupDigestDeltas by table id: what the omitted cleanup steps have changed in the rows of the later entries
+ * @param cleanupDigestDeltas by table id: what the omitted entries have changed in the rows and partition headers of the later ones
+ * @param outlierMicros the times of its transactions that are over {@link #MAX_PREPARE_DELAY_MICROS} after the requested time. As a bound,
+ *     they would select unrelated later transactions. Null before feature version 7
  */
 public record RangeCut(
         String directory,
@@ -22,7 +26,25 @@ public record RangeCut(
         long maxTransactionMicros,
         long schemaVersion,
         @Nullable String schemaFileName,
-        Map<Integer, Long> cleanupDigestDeltas) {
+        Map<Integer, Long> cleanupDigestDeltas,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> outlierMicros) {
+    /**
+     * A part is prepared at most this long after the time of its transaction. The writes that reach its partition by then keep their order also if their rows
+     * differ. Later ones precede the part only because it is stalled.
+     */
+    public static final long MAX_PREPARE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
+    /** Bounds the size of a task. */
+    public static final int MAX_OUTLIER_COUNT = 100_000;
+
+    public static void checkOutlierCount(int outlierCount) {
+        if (outlierCount > MAX_OUTLIER_COUNT) {
+            throw BackupException.createInvalid(
+                    "over " + MAX_OUTLIER_COUNT
+                            + " earlier logged batches have a later cluster time, because the clocks were set back; choose another time");
+        }
+    }
+
     public boolean containsEntry(long index) {
         return index <= prefixIndex || laterIndexes.contains(index);
     }

@@ -36,6 +36,7 @@ final class ArchiveReplay {
     private final RowSorter sorter;
     private final Map<Integer, Long> tableDigests;
     private final ReplayedDeletes deletes;
+    private final OmittedVersions omittedVersions;
 
     /** {@code image} has a digest for each table to restore. */
     ArchiveReplay(TaskEnvironment environment, Steps steps, String location, RangeImage image, RangeCut cut) {
@@ -45,6 +46,7 @@ final class ArchiveReplay {
         this.image = image;
         this.cut = cut;
         this.deletes = new ReplayedDeletes(image.pendingDeletes());
+        this.omittedVersions = new OmittedVersions(cut);
         this.sorter = new RowSorter(environment, steps, image);
         this.tableDigests = new HashMap<>(image.tableDigests());
         tableDigests.replaceAll(
@@ -68,15 +70,33 @@ final class ArchiveReplay {
                                     heapBytes,
                                     () -> steps.runOnWorker(() ->
                                                     cut.lastSegment().listChain(cut.directory(), sizesByName.keySet()))
-                                            .thenCompose(chain -> replaySegments(chain, sizesByName))
+                                            .thenCompose(chain -> scanLaterSegments(chain)
+                                                    .thenCompose(_ -> replaySegments(chain, sizesByName)))
                                             .thenCompose(_ -> sorter.finishLayers())
                                             .thenCompose(layers -> consumer.apply(new ImageReader(
                                                     environment,
                                                     steps,
                                                     location,
-                                                    LayerMerger.createForRows(createImage(layers)))))
+                                                    LayerMerger.createForRows(createImage(layers)),
+                                                    omittedVersions)))
                                             .whenComplete((_, _) -> sorter.deleteFiles()));
                 });
+    }
+
+    private CompletableFuture<Boolean> scanLaterSegments(List<ArchiveSegment> chain) {
+        List<ArchiveSegment> unreadSegments = new ArrayList<>(cut.laterIndexes().isEmpty() ? List.of() : chain);
+        return steps.repeatStep(() -> {
+            if (unreadSegments.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            String name = unreadSegments.removeLast().getFileName(cut.directory());
+            return steps.awaitResult(environment.storage().readFile(location, name))
+                    .thenCompose(file -> steps.runOnWorker(() -> {
+                        List<ArchiveSegment.Element> elements = ArchiveSegment.decodeFile(name, file);
+                        elements.reversed().forEach(omittedVersions::scanElement);
+                        return elements.getFirst().index() > cut.prefixIndex();
+                    }));
+        });
     }
 
     /** A quiet range has a small segment for each round, so several are read at once. */
@@ -114,13 +134,9 @@ final class ArchiveReplay {
     private void replayElement(ArchiveSegment.Element element) {
         boolean isInPrefix = element.index() <= cut.prefixIndex();
         if (element.change() instanceof ArchivedChange.RowVersion(long digestDelta, RowMutation row)) {
-            if (cut.containsEntry(element.index())
-                    && tableDigests.computeIfPresent(RowKeys.getTableId(row.key()), (_, digest) -> digest + digestDelta)
-                            != null) {
-                sorter.addVersion(row);
-                if (!isInPrefix && row.record() != null) {
-                    deletes.addLaterRow(row.key());
-                }
+            if (tableDigests.containsKey(RowKeys.getTableId(row.key()))
+                    && (isInPrefix || omittedVersions.hasSelectedVersion(row.key(), element.index()))) {
+                replayVersion(row, digestDelta, isInPrefix, cut.containsEntry(element.index()));
             }
         } else if (element.change() instanceof ArchivedChange.DeleteStep step) {
             if (isInPrefix) {
@@ -128,6 +144,20 @@ final class ArchiveReplay {
             } else {
                 deletes.addLaterStep(step, cut.containsEntry(element.index()));
             }
+        }
+    }
+
+    /** {@link #tableDigests} already has the delta of a version that is not selected. */
+    private void replayVersion(RowMutation row, long digestDelta, boolean isInPrefix, boolean isSelected) {
+        int tableId = RowKeys.getTableId(row.key());
+        if (!isInPrefix && omittedVersions.tryAddHeaderVersion(row, isSelected)) {
+            tableDigests.merge(tableId, isSelected ? 0 : -digestDelta, Long::sum);
+            return;
+        }
+        tableDigests.merge(tableId, isSelected ? digestDelta : 0, Long::sum);
+        sorter.addVersion(row);
+        if (!isInPrefix && isSelected && row.record() != null) {
+            deletes.addLaterRow(row.key());
         }
     }
 

@@ -3,6 +3,9 @@ package io.rangeview.backup.task;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.RangeCut;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,15 +30,37 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
         return steps.runOnWorker(() -> task.lastSegment().listChain(task.directory(), sizesByName.keySet()))
                 .thenCompose(chain -> {
                     List<ArchiveSegment> unreadSegments = new ArrayList<>(chain);
-                    while (task.transactionMicros() == 0
+                    while (task.selectsOnlyPrefix()
                             && unreadSegments.size() > 1
                             && unreadSegments.getLast().minTimeMicros() > task.timeMicros()) {
                         unreadSegments.removeLast();
                     }
                     ArchiveSegment lastSegment = chain.isEmpty() ? task.lastSegment() : unreadSegments.getLast();
                     return steps.repeatStep(() -> readLastSegment(unreadSegments, sizesByName))
-                            .thenApply(_ -> selector.createCut(chain, lastSegment));
+                            .thenCompose(_ -> selectSchemaVersion(chain, sizesByName))
+                            .thenApply(schemaVersion -> selector.createCut(chain, lastSegment, schemaVersion));
                 });
+    }
+
+    private CompletableFuture<Long> selectSchemaVersion(List<ArchiveSegment> chain, Map<String, Long> sizesByName) {
+        long prefixVersion = selector.getPrefixSchemaVersion();
+        if (!selector.hasLaterSchema()) {
+            return completedFuture(prefixVersion);
+        }
+        String segmentName = ArchiveSegment.findSchemaFileName(chain, task.directory(), prefixVersion);
+        String name = segmentName == null
+                ? Manifest.getFileName(ArchiveSeries.parseBackupName(task.directory()))
+                : segmentName;
+        return environment
+                .memory()
+                .runTask(
+                        SEGMENT_COPY_COUNT * sizesByName.getOrDefault(name, 0L),
+                        () -> steps.awaitResult(environment.storage().readFile(task.location(), name))
+                                .thenCompose(file -> steps.runOnWorker(() -> selector.selectSchemaVersion(
+                                        segmentName == null
+                                                ? BackupFile.decodeJson(name, file, Manifest.class)
+                                                        .schema()
+                                                : ArchiveSegment.decodeSchema(name, file, prefixVersion)))));
     }
 
     private CompletableFuture<Boolean> readLastSegment(
@@ -47,7 +72,7 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
             });
         }
         ArchiveSegment segment = unreadSegments.removeLast();
-        if (selector.hasReachedPrefix()) {
+        if (!selector.needsElements(segment)) {
             selector.addPrefix(segment);
             return completedFuture(false);
         }

@@ -1,11 +1,17 @@
 package io.rangeview.backup.task;
 
+import static io.rangeview.backup.format.RangeCut.MAX_PREPARE_DELAY_MICROS;
+
 import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.archive.ArchivedChange.TransactionPart;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,169 +21,142 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Computes a {@link RangeCut}. A row's image includes all earlier changes of the row, so an entry is selected if a later selected entry has
- * one of its rows. It therefore takes the images in reverse order. A cleanup step is never selected, because its other rows would select
- * unrelated writes; only the digest deltas of its selected rows count.
+ * Computes a {@link RangeCut}. It takes the images in reverse order, and selects an entry only if the outcome of a later selected one
+ * depends on it: by a row, whose image includes all earlier changes, or by preceding a part in its partition.
+ *
+ * <p>Sharing a record is no such dependence for a cleanup step, or for a partition header. Their other rows would select unrelated writes.
+ * Only their digest deltas count, and {@link OmittedVersions} corrects the records.
  */
 final class CutSelector {
-    /**
-     * A part is prepared at most this long after the time of its transaction. The writes that reach its partition by then keep their order also if their rows
-     * differ. Later ones precede the part only because it is stalled.
-     */
-    private static final long MAX_PREPARE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
-
     private final Task.FindCut task;
 
     private final SortedSet<Long> laterIndexes = new TreeSet<>();
+    private final SortedSet<Long> outlierMicros = new TreeSet<>();
     private final LongHashSet selectedKeyHashes = new LongHashSet();
-    private final Set<Integer> selectedTableIds = new HashSet<>();
+    private final LongHashSet selectedPartitionHashes = new LongHashSet();
     private final Set<WriteId> selectedDeleteIds = new HashSet<>();
     private final Map<Integer, Long> cleanupDigestDeltas = new TreeMap<>();
+    private final SchemaSelector schemaSelector = new SchemaSelector();
 
-    /** The images of the entry that is being read, last first, with only the keys of its rows. */
+    /** The images of the entry that is being read, last first, without its rows. */
     private final List<ArchiveSegment.Element> entryElements = new ArrayList<>();
+
+    private final List<EntryRow> entryRows = new ArrayList<>();
+
+    /** The earliest image that it has read after the prefix. */
+    private ArchiveSegment.Element firstElement = new ArchiveSegment.Element(0, 0, new ArchivedChange.Cleanup());
 
     private long prefixIndex;
     private long maxTransactionMicros;
-    private long schemaVersion;
+    private long prefixSchemaVersion;
+
+    /** The latest time of a selected part that names no partition and has no row. It may have lost to any earlier write. */
+    private long unknownPartitionMicros;
+
+    /** Bounds the times of the selected parts. */
+    private long selectedMicros;
+
+    private record EntryRow(
+            int tableId, long keyHash, long partitionHash, boolean isHeader, long digestDelta, int[] columnIds) {
+        static EntryRow fromVersion(ArchivedChange.RowVersion row) {
+            byte[] key = row.mutation().key();
+            int tableId = RowKeys.getTableId(key);
+            boolean isHeader = RowKeys.isPartitionHeaderKey(key);
+            BaseRow content =
+                    isHeader ? BaseRow.ABSENT : BaseRow.decode(row.mutation().record());
+            return new EntryRow(
+                    tableId,
+                    Hashes.hashBytes(key),
+                    TransactionPart.hashPartition(tableId, RowKeys.getToken(key)),
+                    isHeader,
+                    row.digestDelta(),
+                    content.cells().stream().mapToInt(Cell::columnId).toArray());
+        }
+    }
 
     CutSelector(Task.FindCut task) {
         this.task = task;
+        this.selectedMicros = task.transactionMicros();
     }
 
-    /** Returns whether it has met an entry that is not after the requested time. All earlier ones are selected too. */
-    boolean hasReachedPrefix() {
-        return prefixIndex != 0;
+    /** Returns whether the name of {@code segment} does not suffice for {@link #addPrefix}. */
+    boolean needsElements(ArchiveSegment segment) {
+        return prefixIndex == 0 || isOutlier(segment.maxTransactionMicros());
     }
 
-    /** Adds {@code segment} and all earlier ones, once {@link #hasReachedPrefix} is true. */
+    /** Adds {@code segment} and all earlier ones, unless it {@link #needsElements}. */
     void addPrefix(ArchiveSegment segment) {
         maxTransactionMicros = Math.max(maxTransactionMicros, segment.maxTransactionMicros());
-        schemaVersion = Math.max(schemaVersion, segment.schemaVersion());
+        prefixSchemaVersion = Math.max(prefixSchemaVersion, segment.schemaVersion());
     }
 
     void addElement(ArchiveSegment.Element element) {
-        if (!entryElements.isEmpty() && entryElements.getFirst().index() != element.index()) {
+        if (firstElement.index() != element.index()) {
             finishEntry();
         }
         if (prefixIndex == 0 && element.timeMicros() > task.timeMicros()) {
-            entryElements.add(element.withoutValues());
+            firstElement = element;
+            if (element.change() instanceof ArchivedChange.RowVersion row) {
+                entryRows.add(EntryRow.fromVersion(row));
+            } else {
+                entryElements.add(element);
+            }
             return;
         }
         prefixIndex = Math.max(prefixIndex, element.index());
-        raiseBounds(element.change());
+        if (element.change() instanceof TransactionPart part) {
+            addTransaction(part.transactionMicros());
+        } else if (element.change() instanceof ArchivedChange.SchemaVersion schema) {
+            prefixSchemaVersion = Math.max(prefixSchemaVersion, schema.version());
+        }
     }
 
     void finishEntry() {
-        if (entryElements.isEmpty()) {
+        if (entryElements.isEmpty() && entryRows.isEmpty()) {
             return;
         }
-        ArchiveSegment.Element first = entryElements.getLast();
-        switch (first.change()) {
+        boolean isSelected = switch (firstElement.change()) {
             case ArchivedChange.SchemaVersion change -> {
-                addCleanupDeltas();
-                if (mayPrecedePrepare(first.timeMicros())) {
-                    addSchema(change);
+                if (mayPrecedePrepare(firstElement.timeMicros())) {
+                    schemaSelector.addSchema(change);
                 }
+                yield false;
             }
-            case ArchivedChange.Cleanup _ -> addCleanupDeltas();
-            case ArchivedChange.TransactionPart part
-            when part.transactionMicros() <= task.transactionMicros() -> selectEntry();
-            case ArchivedChange.TransactionPart _ -> selectIfRequired(false);
-            case ArchivedChange.QueuedWrite write -> selectIfRequired(mayPrecedePrepare(write.arrivalMicros()));
-            default -> selectIfRequired(mayPrecedePrepare(first.timeMicros()));
+            case ArchivedChange.Cleanup _ -> false;
+            case TransactionPart part -> isRequested(part.transactionMicros()) || precedesSelectedRow();
+            case ArchivedChange.QueuedWrite write -> isWriteRequired(write.arrivalMicros());
+            default -> isWriteRequired(firstElement.timeMicros());
+        };
+        if (isSelected) {
+            selectEntry();
+        } else {
+            entryRows.stream()
+                    .filter(row -> selectedKeyHashes.contains(row.keyHash()))
+                    .forEach(row -> cleanupDigestDeltas.merge(row.tableId(), row.digestDelta(), Long::sum));
         }
         entryElements.clear();
+        entryRows.clear();
     }
 
-    private boolean mayPrecedePrepare(long timeMicros) {
-        return timeMicros <= task.transactionMicros() + MAX_PREPARE_DELAY_MICROS;
+    /** Returns the schema version at the requested time, or 0 for that of the backup. */
+    long getPrefixSchemaVersion() {
+        return prefixSchemaVersion;
     }
 
-    private void selectIfRequired(boolean comparesPartitions) {
-        if (!laterIndexes.isEmpty()
-                && entryElements.stream()
-                        .anyMatch(element -> precedesSelectedEntry(element.change(), comparesPartitions))) {
-            selectEntry();
-        }
+    /** Returns whether the selected entries may need a later schema. */
+    boolean hasLaterSchema() {
+        return schemaSelector.hasCandidates();
     }
 
-    private boolean precedesSelectedEntry(ArchivedChange change, boolean comparesPartitions) {
-        return switch (change) {
-            case ArchivedChange.RowVersion row ->
-                selectedKeyHashes.contains(
-                        comparesPartitions
-                                ? hashPartition(row.mutation().key())
-                                : Hashes.hashBytes(row.mutation().key()));
-            case ArchivedChange.DeleteStep step -> selectedDeleteIds.contains(step.id());
-            default -> false;
-        };
+    long selectSchemaVersion(Schema prefixSchema) {
+        return Math.max(prefixSchemaVersion, schemaSelector.selectVersion(prefixSchema, selectedMicros));
     }
 
-    private void selectEntry() {
-        laterIndexes.add(entryElements.getLast().index());
-        for (ArchiveSegment.Element element : entryElements) {
-            raiseBounds(element.change());
-            if (element.change() instanceof ArchivedChange.DeleteStep step) {
-                selectedDeleteIds.add(step.id());
-            }
-        }
-        for (ArchivedChange.RowVersion row : listEntryRows()) {
-            byte[] key = row.mutation().key();
-            selectedKeyHashes.add(Hashes.hashBytes(key));
-            selectedKeyHashes.add(hashPartition(key));
-            selectedTableIds.add(RowKeys.getTableId(key));
-        }
-    }
-
-    private void addCleanupDeltas() {
-        for (ArchivedChange.RowVersion row : listEntryRows()) {
-            byte[] key = row.mutation().key();
-            if (selectedKeyHashes.contains(Hashes.hashBytes(key))) {
-                cleanupDigestDeltas.merge(RowKeys.getTableId(key), row.digestDelta(), Long::sum);
-            }
-        }
-    }
-
-    /** The selected rows may have a column that {@code change} adds. */
-    private void addSchema(ArchivedChange.SchemaVersion change) {
-        if (selectedTableIds.isEmpty()) {
-            return;
-        }
-        Schema schema = change.decodeSchema();
-        for (int tableId : selectedTableIds) {
-            if (schema.getPlanVersion(tableId) == schema.version()) {
-                raiseBounds(change);
-            }
-        }
-    }
-
-    private List<ArchivedChange.RowVersion> listEntryRows() {
-        return entryElements.stream()
-                .map(ArchiveSegment.Element::change)
-                .filter(ArchivedChange.RowVersion.class::isInstance)
-                .map(ArchivedChange.RowVersion.class::cast)
-                .toList();
-    }
-
-    private void raiseBounds(ArchivedChange change) {
-        if (change instanceof ArchivedChange.TransactionPart part) {
-            maxTransactionMicros = Math.max(maxTransactionMicros, part.transactionMicros());
-        } else if (change instanceof ArchivedChange.SchemaVersion schema) {
-            schemaVersion = Math.max(schemaVersion, schema.version());
-        }
-    }
-
-    RangeCut createCut(List<ArchiveSegment> chain, ArchiveSegment lastSegment) {
-        String schemaFileName = chain.stream()
-                .filter(segment -> schemaVersion != 0 && segment.schemaVersion() >= schemaVersion)
-                .map(segment -> segment.getFileName(task.directory()))
-                .findFirst()
-                .orElse(null);
+    RangeCut createCut(List<ArchiveSegment> chain, ArchiveSegment lastSegment, long schemaVersion) {
         return new RangeCut(
                 task.directory(),
                 lastSegment,
@@ -185,11 +164,83 @@ final class CutSelector {
                 laterIndexes,
                 maxTransactionMicros,
                 schemaVersion,
-                schemaFileName,
-                cleanupDigestDeltas);
+                ArchiveSegment.findSchemaFileName(chain, task.directory(), schemaVersion),
+                cleanupDigestDeltas,
+                task.outlierMicros() == null ? null : outlierMicros);
     }
 
-    private static long hashPartition(byte[] key) {
-        return ~Hashes.hashBytes(RowKeys.getPartitionPrefix(key));
+    private boolean isRequested(long transactionMicros) {
+        return transactionMicros <= task.transactionMicros()
+                || (task.outlierMicros() != null && task.outlierMicros().contains(transactionMicros));
+    }
+
+    private boolean isOutlier(long transactionMicros) {
+        return task.outlierMicros() != null && transactionMicros > task.timeMicros() + MAX_PREPARE_DELAY_MICROS;
+    }
+
+    private boolean mayPrecedePrepare(long timeMicros) {
+        return timeMicros <= selectedMicros + MAX_PREPARE_DELAY_MICROS;
+    }
+
+    private boolean isWriteRequired(long arrivalMicros) {
+        boolean isRequired = precedesSelectedRow()
+                || (arrivalMicros <= unknownPartitionMicros && !entryRows.isEmpty())
+                || (mayPrecedePrepare(arrivalMicros)
+                        && entryRows.stream().anyMatch(row -> selectedPartitionHashes.contains(row.partitionHash())));
+        if (isRequired
+                && isOutlier(selectedMicros)
+                && !task.followsClockStep()
+                && arrivalMicros > task.timeMicros() + MAX_PREPARE_DELAY_MICROS
+                && listDeleteSteps().allMatch(step -> step.oldRemainders().isEmpty())) {
+            throw BackupException.createInvalid("a logged batch that ran at that time follows a write of "
+                    + (arrivalMicros - task.timeMicros()) / 1000 + " ms later; choose an earlier time");
+        }
+        return isRequired;
+    }
+
+    private boolean precedesSelectedRow() {
+        return entryRows.stream().anyMatch(row -> !row.isHeader() && selectedKeyHashes.contains(row.keyHash()))
+                || listDeleteSteps().anyMatch(step -> selectedDeleteIds.contains(step.id()));
+    }
+
+    private Stream<ArchivedChange.DeleteStep> listDeleteSteps() {
+        return entryElements.stream()
+                .map(ArchiveSegment.Element::change)
+                .filter(ArchivedChange.DeleteStep.class::isInstance)
+                .map(ArchivedChange.DeleteStep.class::cast);
+    }
+
+    private void selectEntry() {
+        laterIndexes.add(firstElement.index());
+        if (firstElement.change() instanceof TransactionPart part) {
+            selectPart(part);
+        }
+        listDeleteSteps().forEach(step -> selectedDeleteIds.add(step.id()));
+        for (EntryRow row : entryRows) {
+            selectedKeyHashes.add(row.keyHash());
+            selectedPartitionHashes.add(row.partitionHash());
+            schemaSelector.addRow(row.tableId(), row.columnIds());
+        }
+    }
+
+    private void selectPart(TransactionPart part) {
+        addTransaction(part.transactionMicros());
+        if (isRequested(part.transactionMicros())) {
+            selectedMicros = Math.max(selectedMicros, part.transactionMicros());
+        }
+        if (part.partitionHash() != TransactionPart.UNKNOWN_PARTITION) {
+            selectedPartitionHashes.add(part.partitionHash());
+        } else if (entryRows.isEmpty()) {
+            unknownPartitionMicros = Math.max(unknownPartitionMicros, part.transactionMicros());
+        }
+    }
+
+    private void addTransaction(long transactionMicros) {
+        if (isOutlier(transactionMicros)) {
+            outlierMicros.add(transactionMicros);
+            RangeCut.checkOutlierCount(outlierMicros.size());
+        } else {
+            maxTransactionMicros = Math.max(maxTransactionMicros, transactionMicros);
+        }
     }
 }

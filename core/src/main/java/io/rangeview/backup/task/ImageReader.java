@@ -5,6 +5,7 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a {@link RangeImage} from its location, on the node's maintenance budget. */
 final class ImageReader {
@@ -14,8 +15,19 @@ final class ImageReader {
     private final Steps steps;
     private final String location;
     private final LayerMerger merger;
+    private final @Nullable OmittedVersions omittedVersions;
 
     ImageReader(TaskEnvironment environment, Steps steps, String location, LayerMerger merger) {
+        this(environment, steps, location, merger, null);
+    }
+
+    ImageReader(
+            TaskEnvironment environment,
+            Steps steps,
+            String location,
+            LayerMerger merger,
+            @Nullable OmittedVersions omittedVersions) {
+        this.omittedVersions = omittedVersions;
         this.environment = environment;
         this.steps = steps;
         this.location = location;
@@ -45,14 +57,19 @@ final class ImageReader {
     private CompletableFuture<List<RowMutation>> mergeRows() {
         String name = merger.findRequiredFile();
         if (name == null) {
-            return steps.runOnWorker(() -> merger.mergeRows(CHUNK_BYTES));
+            return steps.runOnWorker(this::mergeChunk);
         }
         return steps.awaitResult(environment
                         .storage()
                         .readFile(RowSorter.isScratchFile(name) ? environment.scratchLocation() : location, name))
                 .thenCompose(file -> steps.runOnWorker(() -> {
                     merger.addFile(file);
-                    return merger.mergeRows(CHUNK_BYTES);
+                    return mergeChunk();
                 }));
+    }
+
+    private List<RowMutation> mergeChunk() {
+        List<RowMutation> rows = merger.mergeRows(CHUNK_BYTES);
+        return omittedVersions == null ? rows : omittedVersions.rebuildHeaders(rows, merger.isFinished());
     }
 }

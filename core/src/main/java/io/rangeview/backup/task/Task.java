@@ -1,11 +1,13 @@
 package io.rangeview.backup.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.backup.format.ArchiveCursor;
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a driver asks of one node. Repeating a task, on the same node or another, does no harm. */
@@ -66,8 +68,28 @@ public sealed interface Task {
     /** Returns a lower bound of the times of the transactions that have prepared a part in {@code range}, and not applied it by {@code cursor}. */
     record FindUnarchivedParts(int range, ArchiveCursor cursor) implements Task {}
 
-    /** Selects the entries up to {@code timeMicros}, the parts of the transactions up to {@code transactionMicros}, and what those follow. */
+    /**
+     * Selects the entries up to {@code timeMicros}, the parts of the transactions up to {@code transactionMicros} and of those at
+     * {@code outlierMicros}, and what those follow.
+     *
+     * @param outlierMicros as in {@link RangeCut}; null before feature version 7
+     * @param followsClockStep whether the cluster time has fallen below that of a transaction before {@code timeMicros}
+     */
     record FindCut(
-            String location, String directory, ArchiveSegment lastSegment, long timeMicros, long transactionMicros)
-            implements Task {}
+            String location,
+            String directory,
+            ArchiveSegment lastSegment,
+            long timeMicros,
+            long transactionMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            SortedSet<Long> outlierMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsClockStep)
+            implements Task {
+        /** Returns whether it selects only the entries up to {@code timeMicros}. */
+        boolean selectsOnlyPrefix() {
+            return transactionMicros == 0 && (outlierMicros == null || outlierMicros.isEmpty());
+        }
+    }
 }

@@ -21,6 +21,7 @@ public sealed interface ArchivedChange extends Encodable {
     int SCHEMA_TAG = 4;
     int QUEUED_WRITE_TAG = 5;
     int CLEANUP_TAG = 6;
+    int PART_WITH_PARTITION_TAG = 7;
 
     /** Returns what the change adds to the sum of the digests of the range's tables. */
     default long digestDelta() {
@@ -41,8 +42,23 @@ public sealed interface ArchivedChange extends Encodable {
      * Precedes the rows of a part of a transaction.
      *
      * @param transactionMicros equal in all parts, and not below the time of any of their intents
+     * @param partitionHash as in {@link #hashPartition}, or {@link #UNKNOWN_PARTITION} before entry format 7
      */
-    record TransactionPart(long transactionMicros) implements ArchivedChange {
+    record TransactionPart(long transactionMicros, long partitionHash) implements ArchivedChange {
+        public static final long UNKNOWN_PARTITION = 0;
+
+        public TransactionPart(long transactionMicros) {
+            this(transactionMicros, UNKNOWN_PARTITION);
+        }
+
+        public static long hashPartition(int tableId, long token) {
+            return 31 * token + tableId;
+        }
+
+        public TransactionPart withPartition(int tableId, long token) {
+            return new TransactionPart(transactionMicros, hashPartition(tableId, token));
+        }
+
         /** The time of an overtaken transaction is backdated, and its rank is not. */
         public static TransactionPart fromPosition(Position position) {
             return new TransactionPart(
@@ -53,7 +69,13 @@ public sealed interface ArchivedChange extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(PART_TAG).writeLong(transactionMicros);
+            if (partitionHash == UNKNOWN_PARTITION) {
+                writer.writeByte(PART_TAG).writeLong(transactionMicros);
+            } else {
+                writer.writeByte(PART_WITH_PARTITION_TAG)
+                        .writeLong(transactionMicros)
+                        .writeLong(partitionHash);
+            }
         }
     }
 
@@ -109,9 +131,10 @@ public sealed interface ArchivedChange extends Encodable {
         return new RowVersion(payload.readLong(), RowMutation.createDelete(new byte[0], List.of()));
     }
 
-    /** Returns null unless {@code payload}, which may be truncated, starts with a {@link TransactionPart}. */
+    /** Returns null unless {@code payload}, which may be truncated, starts with a {@link TransactionPart}. It omits the partition. */
     static @Nullable TransactionPart readPart(ByteReader payload) {
-        return payload.readByte() == PART_TAG ? new TransactionPart(payload.readLong()) : null;
+        int tag = payload.readByte();
+        return tag == PART_TAG || tag == PART_WITH_PARTITION_TAG ? new TransactionPart(payload.readLong()) : null;
     }
 
     static ArchivedChange readFrom(ByteReader reader) {
@@ -119,6 +142,7 @@ public sealed interface ArchivedChange extends Encodable {
         return switch (tag) {
             case ROW_TAG -> new RowVersion(reader.readLong(), RowMutation.readFrom(reader));
             case PART_TAG -> new TransactionPart(reader.readLong());
+            case PART_WITH_PARTITION_TAG -> new TransactionPart(reader.readLong(), reader.readLong());
             case QUEUED_WRITE_TAG -> new QueuedWrite(reader.readLong());
             case CLEANUP_TAG -> new Cleanup();
             case DELETE_STEP_TAG ->

@@ -1,23 +1,33 @@
 package io.rangeview.backup.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
-import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Entries are at the indexes 1, 2 and so on. The cut is at {@link #TIME}, with the transactions up to that time. */
 class CutSelectorTest {
@@ -27,6 +37,9 @@ class CutSelectorTest {
     private static final long ROW_DIGEST_DELTA = 7;
 
     private final List<ArchiveSegment.Element> elements = new ArrayList<>();
+    private final SortedSet<Long> outlierMicros = new TreeSet<>();
+    private final Schema prefixSchema = new Schema(8, List.of(), List.of(Shipments.TABLE), 2);
+    private boolean followsClockStep;
 
     @Test
     void selectsLatePartWithWritesThatPrecedeItInItsPartition() {
@@ -79,6 +92,90 @@ class CutSelectorTest {
         assertThat(cut.cleanupDigestDeltas()).isEqualTo(Map.of(table.id(), ROW_DIGEST_DELTA));
     }
 
+    @Test
+    void selectsQueuedWriteToWhichPartLosesOnlyInItsPartition() {
+        byte[] key = ((ArchivedChange.RowVersion) createRow(1, 1)).mutation().key();
+        addEntry(SOON, new ArchivedChange.QueuedWrite(TIME - 1), createRow(1, 1));
+        addEntry(SOON, new ArchivedChange.QueuedWrite(TIME - 1), createRow(2, 1));
+        addEntry(
+                SOON,
+                new ArchivedChange.TransactionPart(TIME).withPartition(Shipments.TABLE.id(), RowKeys.getToken(key)));
+
+        assertThat(selectEntries().laterIndexes()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void selectsEveryEarlierWriteForPartWithoutRowOrPartition() {
+        addEntry(SOON, new ArchivedChange.QueuedWrite(TIME - 1), createRow(1, 1));
+        addEntry(SOON, createRow(2, 1));
+        addEntry(SOON, new ArchivedChange.TransactionPart(TIME));
+
+        assertThat(selectEntries().laterIndexes()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void raisesNoBoundForTransactionFromBeforeClockWasSetBack() {
+        addEntry(LATE, new ArchivedChange.TransactionPart(LATE), createRow(1, 1));
+        addEntry(TIME, createRow(1, 2));
+        addEntry(SOON, new ArchivedChange.TransactionPart(LATE), createRow(2, 1));
+        addEntry(SOON + 1, new ArchivedChange.TransactionPart(SOON), createRow(3, 1));
+        outlierMicros.add(LATE);
+        followsClockStep = true;
+
+        RangeCut cut = selectEntries();
+
+        assertThat(cut.maxTransactionMicros()).isZero();
+        assertThat(cut.outlierMicros()).containsExactly(LATE);
+        assertThat(cut.laterIndexes()).containsExactly(3L);
+    }
+
+    @Test
+    void refusesTimeWhoseBatchFollowsMuchLaterWrite() {
+        addEntry(LATE - 1, createRow(1, 1));
+        addEntry(LATE, new ArchivedChange.TransactionPart(LATE), createRow(1, 1));
+        outlierMicros.add(LATE);
+
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a write of 4999 ms later");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 9", "1, 0"})
+    void takesColumnDropOnlyIfItWasSentBeforeSelectedPart(long delayMillis, long expectedVersion) {
+        addSchema(
+                9,
+                Shipments.TABLE.withDroppedColumn(
+                        Shipments.TABLE.findColumn(Shipments.DEPOT), TIME / 1000 + delayMillis));
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 1));
+
+        assertThat(selectEntries().schemaVersion()).isEqualTo(expectedVersion);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 9", "false, 0"})
+    void takesNewColumnOnlyIfSelectedRowHasIt(boolean hasCell, long expectedVersion) {
+        int columnId = Shipments.TABLE.nextColumnId();
+        List<Column> columns = Shipments.TABLE.getColumns();
+        columns.add(new Column(columnId, "weight", ScalarType.INT, ColumnKind.REGULAR, false));
+        addSchema(9, Shipments.TABLE.withColumns(columns));
+        addSchema(10, Shipments.TABLE.withColumns(columns).withDefaultTtlSeconds(1));
+        byte[] key = ((ArchivedChange.RowVersion) createRow(1, 1)).mutation().key();
+        List<Cell> cells = List.of(
+                Cell.ofValue(hasCell ? columnId : Shipments.DRIVER, Values.encodeInt(1), new Stamp(1, 0, 0, false)));
+        byte[] record = BaseRow.create(false, null, null, cells).encode();
+        addEntry(
+                LATE,
+                new ArchivedChange.TransactionPart(TIME),
+                new ArchivedChange.RowVersion(0, new RowMutation(key, record, List.of(), List.of())));
+
+        assertThat(selectEntries().schemaVersion()).isEqualTo(expectedVersion);
+    }
+
+    private void addSchema(long version, Table table) {
+        Schema schema =
+                prefixSchema.withGaps(version - 1 - prefixSchema.version(), 0).withTables(List.of(table));
+        addEntry(SOON, new ArchivedChange.SchemaVersion(0, version, new RangeSchema(schema).getEncodedSchema()));
+    }
+
     private void addEntry(long timeMicros, ArchivedChange... changes) {
         long index = elements.isEmpty() ? 1 : elements.getLast().index() + 1;
         Stream.of(changes).forEach(change -> elements.add(new ArchiveSegment.Element(index, timeMicros, change)));
@@ -86,10 +183,11 @@ class CutSelectorTest {
 
     private RangeCut selectEntries() {
         var lastSegment = new ArchiveSegment(1, 0, 0, 0, 0);
-        var selector = new CutSelector(new Task.FindCut("/backups", "changes", lastSegment, TIME, TIME));
+        var selector = new CutSelector(
+                new Task.FindCut("/backups", "changes", lastSegment, TIME, TIME, outlierMicros, followsClockStep));
         elements.reversed().forEach(selector::addElement);
         selector.finishEntry();
-        return selector.createCut(List.of(lastSegment), lastSegment);
+        return selector.createCut(List.of(lastSegment), lastSegment, selector.selectSchemaVersion(prefixSchema));
     }
 
     private static ArchivedChange createRow(int partition, int row) {
@@ -97,6 +195,6 @@ class CutSelectorTest {
         return new ArchivedChange.RowVersion(
                 ROW_DIGEST_DELTA,
                 RowMutation.createDelete(
-                        new ByteWriter().writeRaw(prefix).writeInt(row).toByteArray(), List.of()));
+                        RowKeys.encodeRowKey(Shipments.TABLE, prefix, List.of(Values.encodeInt(row))), List.of()));
     }
 }

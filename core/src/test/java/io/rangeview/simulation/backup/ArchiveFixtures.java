@@ -1,13 +1,11 @@
 package io.rangeview.simulation.backup;
 
 import static io.rangeview.simulation.backup.BackupFixtures.awaitJob;
-import static io.rangeview.simulation.backup.BackupFixtures.getFiles;
 import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
 import static io.rangeview.simulation.backup.BackupFixtures.startJob;
 
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.Manifest;
-import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
@@ -24,8 +22,6 @@ final class ArchiveFixtures {
 
     /** Returns the job's id once it has taken its backup and written a round. */
     static long startArchive(ShipmentCluster cluster) {
-        var ownerFile = new OwnerFile(getMetadata(cluster).identity().clusterId());
-        getFiles(cluster).put(ownerFile.getFileName(), ownerFile.encodeFile());
         long jobId = startJob(cluster, JobKind.ARCHIVE, BackupOptions.createForBackup(LOCATION, "", 0));
         waitUntilArchived(cluster);
         return jobId;

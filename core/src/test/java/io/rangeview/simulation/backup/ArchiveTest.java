@@ -29,7 +29,9 @@ import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -168,6 +170,96 @@ class ArchiveTest {
         assertMarkedTimesAreRestored();
         assertThat(getProgress(cluster).problem()).isNull();
         assertThat(listBackupNames(cluster)).hasSize(1);
+    }
+
+    @Test
+    void keepsChangesAndFailsBackupWhileDirectoryIsUnmounted() {
+        startArchive(cluster);
+        String name = Manifest.createBackupName(
+                listBackupNames(cluster), Instant.EPOCH.plus(getTimeMicros(cluster), ChronoUnit.MICROS));
+        var storage = cluster.getCluster().getBackupStorage();
+        storage.setLatency(Duration.ofMillis(10));
+        long jobId = BackupFixtures.startJob(
+                cluster, JobKind.BACKUP, BackupOptions.createForBackup(ArchiveFixtures.LOCATION, name, 0));
+        storage.toggleMount();
+        writeAndMark(20, 1);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(BackupFixtures.awaitJob(cluster, jobId).failure()).contains("mount the location");
+        assertThat(getProgress(cluster).problem()).contains("mount the location");
+
+        storage.toggleMount();
+        assertMarkedTimesAreRestored();
+        assertThat(getProgress(cluster).gapEndMicros()).isZero();
+    }
+
+    @Test
+    void continuesSeriesAfterUnmountWhileItResumes() {
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        writeAndMark(20, 1);
+        cluster.runFor(Duration.ofMinutes(2));
+        var storage = cluster.getCluster().getBackupStorage();
+        storage.setListListener(directory -> {
+            if (directory.startsWith("archive/")) {
+                storage.setListListener(_ -> {});
+                storage.toggleMount();
+            }
+        });
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+        cluster.runFor(Duration.ofMinutes(2));
+        storage.toggleMount();
+
+        assertMarkedTimesAreRestored();
+    }
+
+    @Test
+    void continuesSeriesAfterLaterBackupWasDeleted() {
+        startArchive(cluster);
+        cluster.runFor(Duration.ofMinutes(2));
+        String name = Manifest.createBackupName(listBackupNames(cluster), Instant.EPOCH);
+        getFiles(cluster).put(Manifest.getFileName(name), new byte[1]);
+        cluster.runFor(Duration.ofSeconds(20));
+        getFiles(cluster).remove(Manifest.getFileName(name));
+        cluster.runFor(Duration.ofSeconds(20));
+        writeAndMark(5, 1);
+
+        assertMarkedTimesAreRestored();
+        assertThat(listBackupNames(cluster)).hasSize(1);
+    }
+
+    @Test
+    void keepsSeriesOfPausedArchiveWhenBackupNamesLocationByAnotherPath() {
+        long jobId = startArchive(cluster);
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        takeBackup(0);
+        cluster.runFor(Duration.ofSeconds(60));
+        writeAndMark(5, 1);
+
+        String name = Manifest.createBackupName(
+                listBackupNames(cluster), Instant.EPOCH.plus(getTimeMicros(cluster), ChronoUnit.MICROS));
+        completeJob(cluster, JobKind.BACKUP, BackupOptions.createForBackup("/link", name, 50));
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+
+        assertMarkedTimesAreRestored();
+    }
+
+    @Test
+    void omitsLaterBatchAfterClusterTimeWasAhead() {
+        startArchive(cluster);
+        cluster.getMachines().forEach(machine -> machine.setWallClockOffsetMicros(TimeUnit.SECONDS.toMicros(100)));
+        cluster.runFor(Duration.ofSeconds(25));
+        writeBatch(1);
+        cluster.getMachines().forEach(machine -> machine.setWallClockOffsetMicros(0));
+        cluster.runFor(Duration.ofSeconds(25));
+        writeAndMark(20, 2);
+        cluster.runFor(Duration.ofSeconds(5));
+        writeBatch(3);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertMarkedTimesAreRestored();
+        cluster.runFor(Duration.ofSeconds(120));
+        assertMarkedTimesAreRestored();
     }
 
     @Test
@@ -377,6 +469,14 @@ class ArchiveTest {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(log.findEnd()).isNull();
+    }
+
+    private void writeBatch(int driver) {
+        List<PartitionWrite> parts = IntStream.range(100 * driver, 100 * driver + 8)
+                .mapToObj(id -> BackupFixtures.createWrite(cluster, Shipments.TABLE, id, driver, WriteTimestamp.NONE))
+                .toList();
+        cluster.waitFor(
+                cluster.call(cluster.getMachine(0), node -> node.getDatabase().writeBatch(parts)));
     }
 
     private void restartWithClocks(long offsetSeconds, boolean canSynchronize) {

@@ -61,6 +61,11 @@ public final class BackupFixtures {
         if (kind == JobKind.BACKUP) {
             getFiles(cluster).remove(Manifest.getFileName(options.backupName()));
         }
+        if (kind != JobKind.RESTORE) {
+            cluster.getCluster()
+                    .getBackupStorage()
+                    .reserveLocation(getMetadata(cluster).identity().clusterId());
+        }
         return submitCommand(
                 cluster,
                 new MetadataCommand.StartJob(

@@ -15,13 +15,18 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
@@ -37,6 +42,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a time at which a committed batch has been applied to its first partition, and has only locked its second. */
 class StalledBatchRestoreTest {
@@ -133,6 +140,117 @@ class StalledBatchRestoreTest {
                 .containsExactly(BATCH_DRIVER, BATCH_DRIVER);
     }
 
+    @Test
+    void keepsColumnThatIsDroppedJustAfterRestoredTime() {
+        startArchive(cluster);
+        startStalledBatches(BATCH_UPSERT);
+        long timeMicros = getTimeMicros(cluster);
+        cluster.runFor(Duration.ofMillis(20));
+        dropManifestColumn();
+        finishBatches();
+
+        int expectedHash = Arrays.hashCode(new byte[1]);
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.MANIFEST))
+                .containsExactly(expectedHash, expectedHash);
+    }
+
+    @Test
+    void restoresQueuedWriteToWhichStalledPartLoses() {
+        startArchive(cluster);
+        // The write waits for the first batch, and precedes the part of the second.
+        stallBatches(createRangeDelete(0, 10));
+        var _ = cluster.startWrite(
+                getLeader(stalledId),
+                stalledId,
+                List.of(new RowOperation.Timestamped(2, createUpsert(BATCH_STOP, LATER_DRIVER, 1))));
+        cluster.runFor(Duration.ofMillis(20));
+        List<PartitionWrite> parts = List.of(
+                createPart(FIRST_ID, createUpsert(0, BATCH_DRIVER, 1)),
+                createPart(stalledId, new RowOperation.Timestamped(1, BATCH_UPSERT)));
+        var _ = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
+        long timeMicros = markTime(cluster);
+        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
+                .containsExactly(BATCH_DRIVER, BATCH_DRIVER);
+        finishBatches();
+
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER))
+                .contains(LATER_DRIVER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsRowsAndTombstoneOfLaterDeleteInPartitionOfStalledRangeDelete(boolean hasEarlierTombstone) {
+        if (hasEarlierTombstone) {
+            cluster.waitFor(cluster.startWrite(cluster.getMachine(0), stalledId, List.of(createRangeDelete(20, 30))));
+        }
+        cluster.waitFor(cluster.startWrite(
+                cluster.getMachine(0),
+                stalledId,
+                List.of(createUpsert(5, INITIAL_DRIVER, 1), createUpsert(15, INITIAL_DRIVER, 1))));
+        startArchive(cluster);
+        stallBatches(createRangeDelete(0, 10));
+        long timeMicros = markTime(cluster);
+        cluster.runFor(Duration.ofSeconds(4));
+        cluster.waitFor(cluster.startWrite(getLeader(stalledId), stalledId, List.of(createRangeDelete(10, 40))));
+        finishBatches();
+
+        String name = restoreTable(cluster, timeMicros);
+        assertThat(ShipmentCluster.listValues(listRows(cluster, name), Shipments.STOP))
+                .containsExactlyInAnyOrder(15, BATCH_STOP);
+
+        Table table = getMetadata(cluster).schema().findTable(Shipments.KEYSPACE, name);
+        var oldWrite = new PartitionWrite(
+                table.id(),
+                getMetadata(cluster).schema().version(),
+                List.of(Values.encodeInt(stalledId)),
+                Stream.of(6, 25, 35)
+                        .map(stop -> createUpsert(stop, LATER_DRIVER, 1))
+                        .toList(),
+                WriteTimestamp.ofExplicit(1),
+                true);
+        cluster.waitFor(
+                cluster.call(cluster.getMachine(0), node -> node.getDatabase().write(oldWrite)));
+        assertThat(ShipmentCluster.listValues(listRows(cluster, name), Shipments.STOP))
+                .containsExactlyInAnyOrderElementsOf(
+                        hasEarlierTombstone ? List.of(15, 35, BATCH_STOP) : List.of(15, 25, 35, BATCH_STOP));
+    }
+
+    @Test
+    void restoresLargeCollectionThatExpiryRewritesBeforeStalledPart() {
+        var type = new CollectionType(CollectionType.Kind.SET, List.of(ScalarType.INT), false);
+        var column = new Column(Shipments.TABLE.nextColumnId(), "tags", type, ColumnKind.REGULAR, false);
+        List<Column> columns = Shipments.TABLE.getColumns();
+        columns.add(column);
+        BackupFixtures.changeSchema(
+                cluster, getMetadata(cluster).schema().withTables(List.of(Shipments.TABLE.withColumns(columns))));
+        startArchive(cluster);
+        for (int ttlSeconds : new int[] {0, 5}) {
+            byte[] elements = type.encodeElements(IntStream.range(0, 300)
+                    .mapToObj(index -> Values.encodeInt(1000 * ttlSeconds + index))
+                    .toList());
+            var update = new ElementUpdate(column.id(), ElementUpdate.Kind.ADD, null, elements);
+            PartitionWrite write = createPart(
+                    stalledId,
+                    new RowOperation.Upsert(
+                            List.of(Values.encodeInt(BATCH_STOP)), false, List.of(), List.of(update), ttlSeconds));
+            cluster.waitFor(cluster.call(
+                    cluster.getMachine(0), node -> node.getDatabase().write(write)));
+        }
+        startStalledBatches(BATCH_UPSERT);
+        long timeMicros = markTime(cluster);
+        finishBatches();
+
+        assertThat(ArchiveFixtures.runRestore(cluster, timeMicros, "copy").failure())
+                .isNull();
+    }
+
+    private RowOperation createRangeDelete(int startStop, int endStop) {
+        byte[] prefix = RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(stalledId)));
+        return new RowOperation.DeleteRange(new KeyRange(
+                RowKeys.encodeRowKey(Shipments.TABLE, prefix, List.of(Values.encodeInt(startStop))),
+                RowKeys.encodeRowKey(Shipments.TABLE, prefix, List.of(Values.encodeInt(endStop)))));
+    }
+
     private void writeLargePartition() {
         for (int firstStop = 0; firstStop <= BATCH_STOP; firstStop += 500) {
             cluster.waitFor(cluster.startWrite(
@@ -146,6 +264,13 @@ class StalledBatchRestoreTest {
 
     /** Starts one batch for each of {@code stalledOperations}. */
     private void stallBatches(RowOperation... stalledOperations) {
+        startStalledBatches(stalledOperations);
+        cluster.runFor(Duration.ofMillis(500));
+        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
+                .containsOnlyOnce(BATCH_DRIVER);
+    }
+
+    private void startStalledBatches(RowOperation... stalledOperations) {
         cluster.waitUntilHealthy();
         // The coordinator's requests to itself are no messages, so only the second part misses its commit.
         network.setFilter((_, _, channel, message) -> channel == Channel.REQUEST && isCommitOrResolve(message));
@@ -159,9 +284,6 @@ class StalledBatchRestoreTest {
             var _ = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
             cluster.runFor(Duration.ofMillis(60));
         }
-        cluster.runFor(Duration.ofMillis(500));
-        assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
-                .containsOnlyOnce(BATCH_DRIVER);
     }
 
     private static boolean isCommitOrResolve(byte[] message) {
@@ -198,7 +320,8 @@ class StalledBatchRestoreTest {
 
     private void dropManifestColumn() {
         Schema schema = getMetadata(cluster).schema();
-        Table table = Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.MANIFEST), 0);
+        Table table = Shipments.TABLE.withDroppedColumn(
+                Shipments.TABLE.findColumn(Shipments.MANIFEST), getTimeMicros(cluster) / 1000);
         submitCommand(cluster, new MetadataCommand.UpdateSchema(schema.version(), schema.withTables(List.of(table))));
         cluster.runFor(Duration.ofMillis(10));
     }

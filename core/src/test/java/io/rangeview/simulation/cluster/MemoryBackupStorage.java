@@ -2,6 +2,7 @@ package io.rangeview.simulation.cluster;
 
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupStorage;
+import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.simulation.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,16 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One location that all machines of a simulated cluster share, whatever its name. */
 public final class MemoryBackupStorage implements BackupStorage {
-    private final NavigableMap<String, byte[]> files = new TreeMap<>();
+    private NavigableMap<String, byte[]> files = new TreeMap<>();
+    private NavigableMap<String, byte[]> hiddenFiles = new TreeMap<>();
 
     private final List<String> readFileNames = new ArrayList<>();
     private final Simulator simulator;
     private long latencyNanos;
     private boolean isFailing;
+    private Consumer<String> listListener = _ -> {};
 
     MemoryBackupStorage(Simulator simulator) {
         this.simulator = simulator;
@@ -30,6 +35,24 @@ public final class MemoryBackupStorage implements BackupStorage {
 
     public void setFailing(boolean isNowFailing) {
         isFailing = isNowFailing;
+    }
+
+    /** {@code listener} gets the directory of each listing, once that has its result. */
+    public void setListListener(Consumer<String> listener) {
+        listListener = listener;
+    }
+
+    /** Exchanges the files with those of the mount point, which is empty at first. */
+    public void toggleMount() {
+        NavigableMap<String, byte[]> visibleFiles = files;
+        files = hiddenFiles;
+        hiddenFiles = visibleFiles;
+    }
+
+    /** Does what a request does before it starts a job. */
+    public void reserveLocation(UUID clusterId) {
+        var ownerFile = new OwnerFile(clusterId);
+        files.put(ownerFile.getFileName(), ownerFile.encodeFile());
     }
 
     /** Returns the files that were read since the previous call. */
@@ -47,7 +70,7 @@ public final class MemoryBackupStorage implements BackupStorage {
     public CompletableFuture<byte[]> readFile(String location, String name) {
         readFileNames.add(name);
         return files.containsKey(name)
-                ? startCall().thenApply(_ -> files.get(name))
+                ? startCall().thenCombine(CompletableFuture.completedFuture(files.get(name)), (_, file) -> file)
                 : CompletableFuture.failedFuture(BackupException.createInvalid(name + " is missing"));
     }
 
@@ -64,6 +87,7 @@ public final class MemoryBackupStorage implements BackupStorage {
                 sizesByName.put(name, (long) content.length);
             }
         });
+        listListener.accept(directory);
         return startCall().thenApply(_ -> sizesByName);
     }
 

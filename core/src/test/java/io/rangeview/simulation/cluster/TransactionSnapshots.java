@@ -8,7 +8,6 @@ import static io.rangeview.simulation.serializability.TransactionTables.TABLE_CO
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.Manifest;
-import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.ArchiveProgress;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Adds whole copies of the {@link TransactionTables} to their history: the stored rows at the end, and backups. */
 final class TransactionSnapshots {
@@ -66,6 +66,7 @@ final class TransactionSnapshots {
     }
 
     void startBackup(Machine machine) {
+        cluster.getBackupStorage().reserveLocation(cluster.getShape().identity().clusterId());
         if (isArchived) {
             startArchive(machine);
             return;
@@ -105,8 +106,6 @@ final class TransactionSnapshots {
     }
 
     private void startArchive(Machine machine) {
-        var ownerFile = new OwnerFile(cluster.getShape().identity().clusterId());
-        cluster.getBackupStorage().getFiles().put(ownerFile.getFileName(), ownerFile.encodeFile());
         startJob(machine, JobKind.ARCHIVE, BackupOptions.createForBackup("/backups", "", 0));
     }
 
@@ -116,7 +115,6 @@ final class TransactionSnapshots {
             Job job = cluster.getLatestMetadata().findArchiveJob();
             return job == null || ArchiveProgress.fromJob(job).endMicros() > endMicros + ClusterClock.TOLERANCE_MICROS;
         });
-        // The time of a part is likely to divide its transaction.
         List<Map.Entry<String, Long>> candidates = new ArrayList<>();
         for (String backupName : Manifest.listBackupNames(
                 awaitStorage(cluster.getBackupStorage().listFiles("/backups", Manifest.DIRECTORY)))) {
@@ -125,8 +123,7 @@ final class TransactionSnapshots {
             cluster.getBackupStorage().getFiles().entrySet().stream()
                     .filter(file -> file.getKey().startsWith("changes/" + backupName))
                     .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
-                    .filter(element -> element.change() instanceof ArchivedChange.TransactionPart)
-                    .map(ArchiveSegment.Element::timeMicros)
+                    .flatMap(TransactionSnapshots::listCandidateTimes)
                     .filter(micros -> series.findRound(micros) != null
                             && series.findRound(micros + ClusterClock.TOLERANCE_MICROS) != null)
                     .forEach(micros -> candidates.add(Map.entry(backupName, micros)));
@@ -138,6 +135,15 @@ final class TransactionSnapshots {
                     candidates.get(simulator.getRandom().nextInt(candidates.size()));
             addArchivedTime(candidate.getKey(), candidate.getValue(), "time" + count);
         }
+    }
+
+    /** The time of a part is likely to divide its transaction. A part that waits follows the other kinds, so their times come just after the cut. */
+    private static Stream<Long> listCandidateTimes(ArchiveSegment.Element element) {
+        return switch (element.change()) {
+            case ArchivedChange.TransactionPart _ -> Stream.of(element.timeMicros());
+            case ArchivedChange.RowVersion _ -> Stream.empty();
+            default -> Stream.of(element.timeMicros() - 1);
+        };
     }
 
     private void addArchivedTime(String backupName, long timeMicros, String namePrefix) {

@@ -458,6 +458,10 @@ final class UnreplaceableReplicaTest {
         replaceRecord(nodeCount, null);
         runRepair();
 
+        cluster.getCluster()
+                .getBackupStorage()
+                .reserveLocation(
+                        cluster.getCluster().getLatestMetadata().identity().clusterId());
         var command = new MetadataCommand.StartJob(
                 JobSpecification.createBackupJob(JobKind.BACKUP, 1, BackupFixtures.WHOLE_BACKUP, false));
         long jobId = cluster.callNode(0, node -> node.getMetadataService().submit(command))

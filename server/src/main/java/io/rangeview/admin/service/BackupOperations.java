@@ -20,6 +20,7 @@ import io.rangeview.backup.task.Steps;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.query.api.QueryLimits;
@@ -91,13 +92,21 @@ final class BackupOperations {
 
     /** Reserves {@code location} for this cluster, and returns the name of its next backup. */
     private String prepareLocation(String location) {
+        List<Job> unfinishedJobs = metadataAccess.readLatest().jobs().stream()
+                .filter(job -> job.getKind() != JobKind.RESTORE && !job.state().isTerminal())
+                .filter(job -> job.specification().backup() != null
+                        && job.specification().backup().location().equals(location))
+                .toList();
+        var ownerFile = new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId());
+        // A new file in an unmounted directory would make those jobs take it for their location.
         awaitStorage(
-                new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId()).reserveLocation(storage, location));
+                unfinishedJobs.isEmpty()
+                        ? ownerFile.reserveLocation(storage, location)
+                        : ownerFile.checkLocation(storage, location));
         // A backup that is still running has a name, and no manifest yet.
-        Stream<String> startedNames = metadataAccess.readLatest().jobs().stream()
-                .filter(job -> job.getKind() == JobKind.BACKUP && !job.state().isTerminal())
+        Stream<String> startedNames = unfinishedJobs.stream()
+                .filter(job -> job.getKind() == JobKind.BACKUP)
                 .flatMap(job -> Stream.ofNullable(job.specification().backup()))
-                .filter(options -> options.location().equals(location))
                 .map(BackupOptions::backupName);
         List<String> names = Stream.concat(startedNames, listBackupNames(location).stream())
                 .sorted()
