@@ -162,7 +162,9 @@ class StalledBatchRestoreTest {
         var _ = cluster.startWrite(
                 getLeader(stalledId),
                 stalledId,
-                List.of(new RowOperation.Timestamped(2, createUpsert(BATCH_STOP, LATER_DRIVER, 1))));
+                List.of(
+                        createUpsert(5, INITIAL_DRIVER, 1),
+                        new RowOperation.Timestamped(2, createUpsert(BATCH_STOP, LATER_DRIVER, 1))));
         cluster.runFor(Duration.ofMillis(20));
         List<PartitionWrite> parts = List.of(
                 createPart(FIRST_ID, createUpsert(0, BATCH_DRIVER, 1)),
