@@ -19,6 +19,10 @@ The parts of a transaction are applied at different times in different ranges, a
 
 The price is that a write up to 250 ms after the time can be included, because a part may be prepared that long after its transaction's time.
 
+An entry joins the cut only if the outcome of a selected one depends on it. Five bugs broke that rule: [a part without rows](../bugs/backup/restored-time-has-partial-batch.md),
+[a shared header](../bugs/backup/restored-time-has-later-range-delete.md), [a later schema](../bugs/backup/restored-time-has-later-column-drop.md),
+[an omitted large cell](../bugs/backup/expired-element-makes-time-unrestorable.md), and [a transaction from before a step of the clocks](../bugs/backup/restore-after-clock-step.md).
+
 A round's end must precede every transaction that the round divides. A margin of time would fail for a prepare that commits late. So a second pass asks every range
 for its unarchived parts, which depends on no clock.
 

@@ -158,17 +158,15 @@ class StalledBatchRestoreTest {
     void restoresQueuedWriteToWhichStalledPartLoses() {
         startArchive(cluster);
         // The write waits for the first batch, and precedes the part of the second.
-        stallBatches(createRangeDelete(0, 10));
+        stallBatches(createRangeDelete(0, BATCH_STOP + 1));
         var _ = cluster.startWrite(
                 getLeader(stalledId),
                 stalledId,
-                List.of(
-                        createUpsert(5, INITIAL_DRIVER, 1),
-                        new RowOperation.Timestamped(2, createUpsert(BATCH_STOP, LATER_DRIVER, 1))));
+                List.of(new RowOperation.Timestamped(Long.MAX_VALUE / 2, createUpsert(BATCH_STOP, LATER_DRIVER, 1))));
         cluster.runFor(Duration.ofMillis(20));
         List<PartitionWrite> parts = List.of(
                 createPart(FIRST_ID, createUpsert(0, BATCH_DRIVER, 1)),
-                createPart(stalledId, new RowOperation.Timestamped(1, BATCH_UPSERT)));
+                createPart(stalledId, new RowOperation.Timestamped(Long.MAX_VALUE / 4, BATCH_UPSERT)));
         var _ = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
         long timeMicros = markTime(cluster);
         assertThat(ShipmentCluster.listValues(cluster.listRows(Shipments.TABLE), Shipments.DRIVER))
