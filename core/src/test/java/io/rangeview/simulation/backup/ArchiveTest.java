@@ -258,7 +258,7 @@ class ArchiveTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertMarkedTimesAreRestored();
-        cluster.runFor(Duration.ofSeconds(120));
+        cluster.runFor(Duration.ofMinutes(2));
         assertMarkedTimesAreRestored();
     }
 
