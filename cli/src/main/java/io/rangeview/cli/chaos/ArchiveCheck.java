@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a continuous backup during the faults. It then restores random times, and compares the rows with the workload's record of each. */
 final class ArchiveCheck implements AutoCloseable {
@@ -31,7 +32,7 @@ final class ArchiveCheck implements AutoCloseable {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(700);
 
     /** Covers the difference between this machine's clock and the cluster time of its nodes. */
-    private static final Duration CLOCK_MARGIN = Duration.ofMillis(50);
+    static final Duration CLOCK_MARGIN = Duration.ofMillis(50);
 
     private final ChaosCluster cluster;
     private final Path location;
@@ -45,6 +46,7 @@ final class ArchiveCheck implements AutoCloseable {
     private final Map<Integer, Sample> samplesByIndex = new TreeMap<>();
 
     private int candidateCount;
+    private @Nullable BatchLoad batchLoad;
 
     private record Sample(Instant time, RestoreChecker checker) {}
 
@@ -58,7 +60,9 @@ final class ArchiveCheck implements AutoCloseable {
         this.random = new SplittableRandom(seed);
     }
 
-    void startArchive() throws InterruptedException {
+    void startArchive(ConnectionOptions connection, WorkloadOptions options) throws InterruptedException {
+        batchLoad = new BatchLoad(openSession(connection), options.keyspace());
+        batchLoad.startRequests();
         cluster.createClient()
                 .connectToLiveNode()
                 .startBackup(BackupRequest.createForBackup(location.toString(), true, 0));
@@ -69,11 +73,10 @@ final class ArchiveCheck implements AutoCloseable {
 
     /** Replaces the workload's keyspace. No fault of a run justifies a gap, because each leaves an intact majority. */
     void checkRestores(ConnectionOptions connection, WorkloadOptions options) throws IOException, InterruptedException {
-        sampler.close();
+        close();
         waitUntilArchived();
         for (Sample sample : samplesByIndex.values()) {
-            try (CqlSession session =
-                    CqlSessions.openSession(connection.contactPoints(), null, ChaosCluster.STEP_TIMEOUT, null)) {
+            try (CqlSession session = openSession(connection)) {
                 session.execute("DROP KEYSPACE " + options.keyspace());
             }
             BackupRequest request =
@@ -83,6 +86,7 @@ final class ArchiveCheck implements AutoCloseable {
             cluster.waitUntilSettled();
             timeline.recordEvent("restored " + sample.time() + ": "
                     + RestoredTables.checkTables(connection, options, sample.checker()));
+            checkBatches(connection, sample.time());
             if (sample.checker().getViolations().totalCount() > 0) {
                 throw timeline.recordFailure(
                         Promise.P1,
@@ -95,6 +99,22 @@ final class ArchiveCheck implements AutoCloseable {
     @Override
     public void close() {
         sampler.close();
+        if (batchLoad != null) {
+            batchLoad.close();
+        }
+    }
+
+    private void checkBatches(ConnectionOptions connection, Instant time) {
+        try (CqlSession session = openSession(connection)) {
+            Optional<String> violation = requireNonNull(batchLoad).findViolation(session, time);
+            if (violation.isPresent()) {
+                throw timeline.recordFailure(Promise.P1, "the restore of " + time + " has " + violation.get());
+            }
+        }
+    }
+
+    private static CqlSession openSession(ConnectionOptions connection) {
+        return CqlSessions.openSession(connection.contactPoints(), null, ChaosCluster.STEP_TIMEOUT, null);
     }
 
     private void sampleTime() {

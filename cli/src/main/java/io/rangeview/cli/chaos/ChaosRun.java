@@ -101,7 +101,7 @@ public final class ChaosRun {
                     cluster, directory.resolve("archive"), record, timeline, schemaLock, options.seed())) {
                 loadRows(workload, streamCheck);
                 if (options.isArchived()) {
-                    archiveCheck.startArchive();
+                    archiveCheck.startArchive(connection, workloadOptions);
                 }
                 runRounds(cluster, workload, timeline);
                 if (streamCheck != null) {
