@@ -112,9 +112,7 @@ final class ClientClock {
      */
     private int computeUncertaintyMicros(long clockLagMicros) {
         if (!hasSingleClock) {
-            // With few samples or a queue, all may have been delayed. Any excess states that the issue time may be
-            // earlier.
-            return MIN_UNCERTAINTY_MICROS + (uncertaintyMicros > MIN_UNCERTAINTY_MICROS || hasPipelined() ? 1 : 0);
+            return MIN_UNCERTAINTY_MICROS;
         }
         if (isMonotonicByDefault) {
             boolean mayBeLatency =

@@ -36,16 +36,6 @@ class ClientClockTest {
     }
 
     @Test
-    void firstRequestsOfAnAddressMayHaveBeenIssuedEarlier() {
-        IssueTime first = sendRequest(SECOND / 20);
-        clock.addAnswer(nowMicros - SECOND + clientOffsetMicros);
-        exchangeRequests(8);
-
-        assertThat(first.mayBeEarlier()).isTrue();
-        assertThat(sendRequest(0).mayBeEarlier()).isFalse();
-    }
-
-    @Test
     void assumesADelayUpToTheToleranceForAClientThatPipelines() {
         clock.describeWriter(true, false);
         assertThat(sendRequest(0)).isEqualTo(new IssueTime(nowMicros, 500));

@@ -182,7 +182,7 @@ class ClientJarIT {
             selectNewRow();
             session.execute(bindUpdate(session, "start"));
             HeldWrite first = holdWrite(session, createUpdate("depot = 'north'", "IF EXISTS"));
-            finishWrites(first, sendSecondWrite(session, bindUpdate(session, "south")));
+            finishWrites(first, sendSecondWrite(session, createUpdate("depot = 'south'", "IF EXISTS")));
             return readRow(session);
         };
 

@@ -89,8 +89,19 @@ class ListOrderTest {
     }
 
     @Test
+    void appendThatMayBeDelayedOrOfAnotherHostBehindTheAddressIsRefused() {
+        write(2, "append d");
+        WriteTimestamp timestamp = createTimestamp(1)
+                .withIssueTime(new IssueTime(range.getNowMicros() + 1000, IssueTime.MIN_UNCERTAINTY_MICROS));
+
+        assertThat(write(timestamp, "append e")).isEqualTo(Kind.INVALID);
+        assertThat(readList()).isEqualTo("[a,b,c,d]");
+    }
+
+    @Test
     void appendOfAnotherHostBehindTheAddressKeepsTheLogOrder() {
         write(2, "append d");
+        range.advanceTime(Duration.ofSeconds(3));
         WriteTimestamp slowTimestamp = createTimestamp(1)
                 .withIssueTime(new IssueTime(range.getNowMicros() + 1000, IssueTime.MIN_UNCERTAINTY_MICROS));
 

@@ -731,12 +731,23 @@ class OvertakenWriteTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[value after both writes]")
     void conditionalWriteThatOnlyALaterWriteEnablesDoesNotReplaceIt() {
         write(createPipelined(2), update(1, DEPOT, "south"));
         writeIf(createPipelined(1), EXISTS, update(1, DEPOT, "north"));
 
         assertThat(range.readRows(DEPOT)).as("value after both writes").containsExactly("south");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[value after both conditional writes]")
+    void conditionalWriteDoesNotReplaceALaterConditionalOne() {
+        write(createPipelined(0), insert(1));
+        writeIf(createPipelined(2), EXISTS, update(1, DEPOT, "south"));
+        writeIf(createPipelined(1), EXISTS, update(1, DEPOT, "north"));
+
+        assertThat(range.readRows(DEPOT))
+                .as("value after both conditional writes")
+                .containsExactly("south");
     }
 
     @Test
@@ -806,22 +817,26 @@ class OvertakenWriteTest {
     }
 
     @Test
-    void overtakenConditionalWriteThatIsReportedAsAppliedTakesEffect() {
+    void overtakenConditionalWriteIsNotReportedAsApplied() {
         write(createPipelined(0), insert(1));
         write(createPipelined(3), update(1, DEPOT, "south"));
 
-        assertThat(isApplied(createPipelined(1), EXISTS, update(1, DEPOT, "north")))
-                .isTrue();
-        assertThat(range.readRows(DEPOT)).containsExactly("north");
+        assertThat(writeIf(createPipelined(1), EXISTS, update(1, DEPOT, "north"))
+                        .failure()
+                        .getKind())
+                .isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(DEPOT)).containsExactly("south");
     }
 
     @Test
-    void onlyOneOfTwoConditionalInsertsThatADeleteOvertookIsApplied() {
+    void conditionalInsertsThatADeleteOvertookAreRefused() {
         write(createPipelined(3), deleteRow(1));
 
-        assertThat(isApplied(createPipelined(1), NOT_EXISTS, insert(1))).isTrue();
-        assertThat(isApplied(createPipelined(2), NOT_EXISTS, insert(1))).isFalse();
-        assertThat(range.readRows(DEPOT)).hasSize(1);
+        assertThat(writeIf(createPipelined(1), NOT_EXISTS, insert(1)).failure().getKind())
+                .isEqualTo(Kind.INVALID);
+        assertThat(writeIf(createPipelined(2), NOT_EXISTS, insert(1)).failure().getKind())
+                .isEqualTo(Kind.INVALID);
+        assertThat(range.readRows(DEPOT)).isEmpty();
     }
 
     @Test

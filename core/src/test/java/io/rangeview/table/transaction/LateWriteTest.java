@@ -19,13 +19,16 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.SessionSequence;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import io.rangeview.request.transaction.TransactionRequest.Refuse;
 import io.rangeview.schema.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +150,40 @@ final class LateWriteTest {
     }
 
     @Test
+    void lateWriteIsRefusedAfterAConditionHasFailedWithoutIt() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(requireDepot(setDepot(0, "conditional"), "late"));
+
+        assertThat(getAnswer(ranges.write(setDepot(0, late, "late")))).isEqualTo(Answer.INVALID);
+    }
+
+    @Test
+    void lateBatchIsRefusedAfterAnEvictedConditionHasFailedWithoutIt() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(requireDepot(setDepot(1, "conditional"), "late"));
+        ranges.evictRecentWrites(1);
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.INVALID);
+    }
+
+    /** Without a declaration, only a stamp in the batch's cells shows an evicted overtake. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evictedOvertakeMakesABatchLate(boolean isDeclared) {
+        WriteTimestamp late =
+                isDeclared ? issueTimestamp(CLIENT) : WriteTimestamp.ofDriver(ranges.getNowMicros(), CLIENT);
+        ranges.write(createWrite(0, issueTimestamp(CLIENT), update(STOP, isDeclared ? NOTE : DEPOT, "later")));
+        ranges.evictRecentWrites(0);
+        ranges.write(setDepot(1, issueTimestamp(OTHER_CLIENT), "other"));
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(isDeclared ? Answer.TIMEOUT : Answer.INVALID);
+    }
+
+    @Test
     void lateBatchOmitsAPartThatItsClientHasOverwritten() {
         WriteTimestamp late = issueTimestamp(CLIENT);
         ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
@@ -224,6 +261,46 @@ final class LateWriteTest {
         assertThat(roundCount).as("rounds of decisions").isLessThanOrEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void duplicateSucceedsAfterAConditionHasChangedItsCells(boolean isBatch) {
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        Supplier<Answer> attempt = () -> isBatch
+                ? runBatch(setDepot(0, timestamp, "first"), setDepot(1, timestamp, "first"))
+                : getAnswer(ranges.write(setDepot(0, timestamp, "first")));
+        attempt.get();
+        ranges.write(requireDepot(setDepot(0, "conditional"), "first"));
+
+        assertThat(attempt.get()).isEqualTo(Answer.SUCCESS);
+        assertThat(readDepot(0)).isEqualTo("conditional");
+    }
+
+    @Test
+    void undeclaredDuplicateOfAConditionalWriteIsChallenged() {
+        long micros = ranges.getNowMicros();
+        WriteTimestamp timestamp = WriteTimestamp.ofDriver(micros, CLIENT)
+                .withAttempt(new Attempt(CLIENT, micros, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE));
+        PartitionWrite conditional = requireDepot(setDepot(0, timestamp, "conditional"), "other");
+        ranges.write(conditional);
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+
+        assertThat(getAnswer(ranges.write(conditional))).isEqualTo(Answer.CHALLENGE);
+    }
+
+    @Test
+    void refusalAbortsAnAttemptThatHasAllItsVotes() {
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        var result = ranges.startTransaction(setDepot(0, timestamp, "first"), setDepot(1, timestamp, "first"));
+        ranges.deliverAll(isRequest(Prepare.class));
+
+        var refusal = ranges.sendRequest(0, new Refuse(new TransactionId(2, 9, 0, 0), createWrite(0, timestamp)), 0);
+        ranges.deliverAll(isRequest(Refuse.class));
+        ranges.deliverAll();
+
+        assertThat(List.of(getAnswer(refusal), getAnswer(result))).containsExactly(Answer.SUCCESS, Answer.TIMEOUT);
+        assertThat(readDepot(1)).isNull();
+    }
+
     @Test
     void duplicateOfAnUndecidedBatchHasNoEffect() {
         WriteTimestamp timestamp = issueTimestamp(CLIENT);
@@ -295,6 +372,33 @@ final class LateWriteTest {
         assertThat(runBatch(setDepot(1, first, "first"), setDepot(0, first, "first")))
                 .isEqualTo(successorState.equals("evicted") ? Answer.CHALLENGE : Answer.TIMEOUT);
         assertThat(readDepot(1)).isNull();
+    }
+
+    @Test
+    void batchOfAnOrderedSessionDoesNotFollowASuccessorThatOverwritesOnePart() {
+        WriteTimestamp first = issueOrderedTimestamp(issueTimestamp(CLIENT));
+        ranges.write(setDepot(0, issueOrderedTimestamp(issueTimestamp(CLIENT)), "second"));
+
+        assertThat(runBatch(setDepot(0, first, "first"), setDepot(1, first, "first")))
+                .isEqualTo(Answer.TIMEOUT);
+        assertThat(readDepot(1)).isNull();
+    }
+
+    @Test
+    void confirmedWriteOfAnOrderedSessionDoesNotFollowAnEvictedSuccessor() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        Attempt confirmed = new Attempt(
+                CLIENT,
+                first.micros(),
+                Attempt.Declaration.SEQUENTIAL,
+                false,
+                Attempt.Confirmation.AWAITED,
+                new SessionSequence(CLIENT, first.micros()));
+        ranges.write(setNote(0, issueOrderedTimestamp(issueTimestamp(CLIENT)), "second"));
+        ranges.evictRecentWrites(0);
+
+        assertThat(getAnswer(ranges.write(setDepot(0, first.withAttempt(confirmed), "first"))))
+                .isEqualTo(Answer.TIMEOUT);
     }
 
     @Test
