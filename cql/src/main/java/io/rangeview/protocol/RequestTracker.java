@@ -156,7 +156,7 @@ final class RequestTracker {
     private ClientState addOrigin(Message request, ClientState client, boolean isClockSteady) {
         long timestampMicros = getTimestampMicros(request);
         if (timestampMicros == QueryOptions.NO_TIMESTAMP) {
-            return client;
+            return addSequenceOrigin(findOrderPayload(request), client);
         }
         // In this order, a preemption between the two clocks cannot make the issue time later.
         OptionalLong clusterMicros = database.findClusterTimeMicros();
@@ -197,6 +197,29 @@ final class RequestTracker {
                 attempt,
                 settledSchema.getSchema(),
                 payload == null ? List.of() : payload.fencedTableNames()));
+    }
+
+    /** Without a driver timestamp, the sequence number of an ordered session is the time of the attempt. */
+    private ClientState addSequenceOrigin(@Nullable OrderPayload payload, ClientState client) {
+        SessionSequence sequence = findSequence(payload);
+        if (payload == null || sequence == null) {
+            return client;
+        }
+        Attempt attempt = new Attempt(
+                client.writerId(),
+                sequence.number(),
+                Attempt.Declaration.NONE,
+                false,
+                Attempt.Confirmation.NONE,
+                sequence);
+        return client.withOrigin(new RequestOrigin(
+                IssueTime.UNKNOWN,
+                0,
+                connectionMicros,
+                0,
+                attempt,
+                settledSchema.getSchema(),
+                payload.fencedTableNames()));
     }
 
     /** Release 0.4.0 cannot read an attempt that has one. */

@@ -15,6 +15,7 @@ import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.write.TruncationFence;
+import io.rangeview.request.Attempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -22,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Records schema and role statements in the metadata, so that only one of their attempts takes effect. Thread-safe. */
 record StatementRecorder(Database database, RandomGenerator random) {
-    /** Returns null without a driver timestamp, because nothing then tells a resend from a new statement. */
+    /** Returns null without a driver timestamp or a sequence number, because nothing then tells a resend from a new statement. */
     @Nullable
     StatementAttempt createAttempt(ParsedStatement statement, QueryOptions options, ClientState client) {
-        if (options.timestampMicros() == QueryOptions.NO_TIMESTAMP) {
+        Attempt attempt = client.origin().attempt();
+        long timestampMicros = options.timestampMicros() == QueryOptions.NO_TIMESTAMP && attempt != null
+                ? attempt.sendMicros()
+                : options.timestampMicros();
+        if (timestampMicros == QueryOptions.NO_TIMESTAMP) {
             return null;
         }
         long objectHash = TruncationFence.hashObjectName(getObjectName(statement.statement()));
@@ -33,7 +38,7 @@ record StatementRecorder(Database database, RandomGenerator random) {
                 random.nextLong(),
                 client.writerId(),
                 objectHash,
-                options.timestampMicros(),
+                timestampMicros,
                 client.origin().requestHash() != 0,
                 client.origin().connectionMicros(),
                 database.findClusterTimeMicros().orElse(Long.MAX_VALUE),

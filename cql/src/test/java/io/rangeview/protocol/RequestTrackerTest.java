@@ -292,6 +292,18 @@ final class RequestTrackerTest {
     }
 
     @Test
+    void orderedWriteWithoutATimestampKeepsItsSequenceAndFence() {
+        SessionSequence sequence = new SessionSequence(5, nowMicros);
+        OrderPayload payload = new OrderPayload(0, QueryOptions.NO_TIMESTAMP, 0, false, sequence, List.of("k.t"));
+
+        RequestOrigin origin = exchange(new DeclaredBatch(createRequest("text", QueryOptions.NO_TIMESTAMP), payload))
+                .origin();
+
+        assertThat(origin.attempt().sequence()).isEqualTo(sequence);
+        assertThat(origin.fencedTableNames()).containsExactly("k.t");
+    }
+
+    @Test
     void decodesBothFormsOfThePayloadAndRefusesOthers() {
         assertThat(decodePayload(5)).isEqualTo(new OrderPayload(5, QueryOptions.NO_TIMESTAMP, 0, false));
         assertThat(decodePayload(5, 6, 7)).isEqualTo(new OrderPayload(5, 6, 7, false));

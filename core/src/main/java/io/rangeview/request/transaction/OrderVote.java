@@ -8,7 +8,7 @@ import io.rangeview.request.transaction.PartOrder.OwnParts;
  * What precedes a part in its partition. A <em>foreign</em> write is one of another client, or one with conditions.
  *
  * @param flags a sum of the constants of this class
- * @param foreignMicros the time of the last foreign write to its rows, or to those of its client's earlier writes that it follows; or 0
+ * @param foreignMicros the time of the last foreign write to its cells, or to those of its client's earlier writes that it follows; or 0
  * @param conditionMicros the time of the last condition whose result it could have changed, or 0
  * @param pendingParts {@code UNRESOLVED} if such a part precedes it, otherwise {@code UNDECIDED} if such a part does
  */

@@ -64,8 +64,16 @@ public sealed interface TransactionRequest extends Encodable {
         }
     }
 
-    /** Returns a {@link Vote} for at least {@code minRank}, and for more than all ranks that the range has reserved before. */
-    record ReserveRank(TransactionId transactionId, long minRank) implements TransactionRequest {
+    /** Returns a {@link Vote} for at least {@code minRank}, and for more than all ranks that the range has reserved before.
+     *
+     * @param foreignMicros the time of the last foreign write that the transactions have met. The vote has the highest of all requests. It is
+     *     0 before feature version 7, and otherwise positive
+     */
+    record ReserveRank(TransactionId transactionId, long minRank, long foreignMicros) implements TransactionRequest {
+        public ReserveRank(TransactionId transactionId, long minRank) {
+            this(transactionId, minRank, 0);
+        }
+
         @Override
         public PartId partId() {
             return transactionId.getHomePart();
@@ -75,6 +83,9 @@ public sealed interface TransactionRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             transactionId.writeTo(writer.writeByte(RESERVE_RANK_TAG));
             writer.writeLong(minRank);
+            if (foreignMicros != 0) {
+                writer.writeLong(foreignMicros);
+            }
         }
     }
 
@@ -219,7 +230,11 @@ public sealed interface TransactionRequest extends Encodable {
             case FORGET_TAG -> new Forget(TransactionId.readFrom(reader));
             case RENEW_LEASE_TAG -> new RenewLease(TransactionId.readFrom(reader));
             case AWAIT_TAG -> new Await(PartId.readFrom(reader));
-            case RESERVE_RANK_TAG -> new ReserveRank(TransactionId.readFrom(reader), reader.readLong());
+            case RESERVE_RANK_TAG ->
+                new ReserveRank(
+                        TransactionId.readFrom(reader),
+                        reader.readLong(),
+                        reader.hasRemaining() ? reader.readLong() : 0);
             default -> throw new DecodingException("unknown transaction request tag " + tag);
         };
     }

@@ -5,7 +5,7 @@ import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.recent.EvictedPositions;
 import java.util.List;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Finds the last {@linkplain RecentWrite#isForeignTo foreign} write that a write follows in its partition. No log orders a late
@@ -16,7 +16,9 @@ final class ForeignWrites {
     private final RecentWrite incoming;
     private final List<RecentWrite> predecessors;
     private final EvictedPositions evicted;
-    private final LongHashSet rowHashes = new LongHashSet();
+
+    /** What the write, and the earlier ones that it must follow, change. */
+    private final Long2LongHashMap writtenMasksByRow = new Long2LongHashMap(0);
 
     /** @param predecessors the writes that may take effect before {@code incoming}, roughly in their order */
     ForeignWrites(RecentWrite incoming, List<RecentWrite> predecessors, EvictedPositions evicted) {
@@ -25,23 +27,23 @@ final class ForeignWrites {
         this.evicted = evicted;
     }
 
-    /** Returns the time of the last foreign write to the rows of the write, or of the earlier writes that it must follow; or 0. */
+    /** Returns the time of the last foreign write to the cells of the write, or of the earlier writes that it must follow; or 0. */
     long findForeignMicros() {
         long micros = Math.max(evicted.getForeignMicros(incoming), evicted.getConditionMicros(incoming));
         addRows(incoming);
-        int rowCount;
+        boolean hasGrown;
         do {
-            rowCount = rowHashes.size();
+            hasGrown = false;
             for (RecentWrite other : predecessors.reversed()) {
                 if (other.isForeignTo(incoming)) {
-                    micros = sharesRow(other) ? Math.max(micros, other.getApplyMicros()) : micros;
+                    micros = usesCell(other) ? Math.max(micros, other.getApplyMicros()) : micros;
                 } else if (other.timestampMicros() <= incoming.timestampMicros() && sharesRow(other)) {
                     LogPosition position = other.position();
                     micros = position == null ? micros : Math.max(micros, position.foreignMicros());
-                    addRows(other);
+                    hasGrown |= addRows(other);
                 }
             }
-        } while (rowHashes.size() > rowCount);
+        } while (hasGrown);
         return micros;
     }
 
@@ -54,18 +56,32 @@ final class ForeignWrites {
         return micros;
     }
 
-    private void addRows(RecentWrite write) {
-        write.rows().forEach(row -> rowHashes.add(row.rowHash()));
+    /** Returns whether that has added a cell. */
+    private boolean addRows(RecentWrite write) {
+        boolean hasGrown = false;
+        for (RowAccess row : write.rows()) {
+            long oldMask = writtenMasksByRow.get(row.rowHash());
+            if ((row.writtenMask() & ~oldMask) != 0) {
+                writtenMasksByRow.put(row.rowHash(), oldMask | row.writtenMask());
+                hasGrown = true;
+            }
+        }
+        return hasGrown;
     }
 
     private boolean sharesRow(RecentWrite write) {
-        for (RowAccess row : write.rows()) {
-            if (row.rowHash() == RowAccess.ANY_ROW
-                    || rowHashes.contains(row.rowHash())
-                    || rowHashes.contains(RowAccess.ANY_ROW)) {
-                return true;
-            }
-        }
-        return false;
+        return write.rows().stream().anyMatch(row -> getWrittenMask(row) != 0);
+    }
+
+    private boolean usesCell(RecentWrite write) {
+        return write.rows().stream()
+                .anyMatch(row ->
+                        (getWrittenMask(row) & ((row.writtenMask() & RowAccess.ALL_CELLS) | row.readMask())) != 0);
+    }
+
+    private long getWrittenMask(RowAccess row) {
+        return row.rowHash() == RowAccess.ANY_ROW
+                ? -1
+                : writtenMasksByRow.get(row.rowHash()) | writtenMasksByRow.get(RowAccess.ANY_ROW);
     }
 }

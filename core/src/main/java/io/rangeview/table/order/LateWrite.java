@@ -61,13 +61,20 @@ record LateWrite(Overtakes overtakes, long orderIndex, List<RecentWrite> followi
         return hashes;
     }
 
-    /**
-     * Returns whether a batch may move a write before which this one stands, and with it this one, further into the past. A batch accounts for
-     * all writes to its rows, so that needs no check if this write has only one.
-     */
+    /** Returns whether a later batch may move a part before which this write stands, and with it this write, before a foreign one. */
     boolean mayMoveWithBatch() {
-        return !overtakes.incoming().hasSingleRow()
-                && followingWrites.stream().anyMatch(other -> other.hasFlag(LogPosition.IS_PART));
+        return followingWrites.stream()
+                .anyMatch(other -> other.hasFlag(LogPosition.IS_PART) && !isBoundTogether(other));
+    }
+
+    /** Returns whether {@code part} follows all that this write follows, or is another client's and can never precede the overtake. */
+    private boolean isBoundTogether(RecentWrite part) {
+        RecentWrite incoming = overtakes.incoming();
+        return incoming.hasSingleRow()
+                && (part.hasWriterOf(incoming)
+                        ? incoming.isOverwrittenBy(part.rows())
+                        : followingWrites.stream()
+                                .anyMatch(other -> overtakes.isOvertake(other) && other.mayConflictWith(part)));
     }
 
     /**

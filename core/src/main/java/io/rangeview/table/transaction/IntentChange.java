@@ -19,6 +19,7 @@ sealed interface IntentChange extends Encodable {
     int FENCE_TAG = 5;
     int SET_APPLIED_RANKS_TAG = 6;
     int RESERVE_RANK_TAG = 7;
+    int REPORT_FOREIGN_WRITE_TAG = 8;
 
     record Add(Intent intent) implements IntentChange {
         @Override
@@ -69,6 +70,13 @@ sealed interface IntentChange extends Encodable {
         }
     }
 
+    record ReportForeignWrite(long micros) implements IntentChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(REPORT_FOREIGN_WRITE_TAG).writeLong(micros);
+        }
+    }
+
     /** Only a checkpoint has it. */
     record SetAppliedRanks(AppliedRanks ranks) implements IntentChange {
         @Override
@@ -101,6 +109,7 @@ sealed interface IntentChange extends Encodable {
             case FORGET_TAG -> new Forget(TransactionId.readFrom(reader));
             case FENCE_TAG -> new Fence(reader.readVarLong());
             case SET_APPLIED_RANKS_TAG -> new SetAppliedRanks(AppliedRanks.readFrom(reader));
+            case REPORT_FOREIGN_WRITE_TAG -> new ReportForeignWrite(reader.readLong());
             case RESERVE_RANK_TAG -> new ReserveRank(reader.readLong());
             default -> throw new DecodingException("unknown intent change tag " + tag);
         };

@@ -328,7 +328,10 @@ public final class IntentMonitor {
             case IntentChange.Decide(Decision decision) ->
                 progressByDecision.put(decision.transactionId(), new Progress(nowNanos));
             case IntentChange.Forget(TransactionId id) -> progressByDecision.remove(id);
-            case IntentChange.Fence _, IntentChange.ReserveRank _, IntentChange.SetAppliedRanks _ -> {}
+            case IntentChange.Fence _,
+                    IntentChange.ReserveRank _,
+                    IntentChange.ReportForeignWrite _,
+                    IntentChange.SetAppliedRanks _ -> {}
         }
     }
 

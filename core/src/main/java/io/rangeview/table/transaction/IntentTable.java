@@ -34,6 +34,7 @@ public final class IntentTable {
     private AppliedRanks appliedRanks = new AppliedRanks();
     private long minInitialRank;
     private long reservedRank;
+    private long reportedForeignMicros;
     private long byteCount;
     private int intervalCount;
     private int conditionalPartCount;
@@ -155,6 +156,14 @@ public final class IntentTable {
         return reservedRank;
     }
 
+    /** Returns the highest of {@code micros} and all earlier arguments. */
+    public long reportForeignWrite(long micros) {
+        if (micros > reportedForeignMicros) {
+            recordChange(new IntentChange.ReportForeignWrite(micros));
+        }
+        return reportedForeignMicros;
+    }
+
     /** Returns the encoded changes since the last call, or null if there are none. */
     public byte @Nullable [] takeChanges() {
         if (unloggedChanges.isEmpty()) {
@@ -172,6 +181,9 @@ public final class IntentTable {
         changes.add(new IntentChange.SetAppliedRanks(appliedRanks));
         if (reservedRank != 0) {
             changes.add(new IntentChange.ReserveRank(reservedRank));
+        }
+        if (reportedForeignMicros != 0) {
+            changes.add(new IntentChange.ReportForeignWrite(reportedForeignMicros));
         }
         intentsByIndex.values().forEach(intent -> changes.add(new IntentChange.Add(intent)));
         decisions.values().forEach(decision -> changes.add(new IntentChange.Decide(decision)));
@@ -195,6 +207,7 @@ public final class IntentTable {
             case IntentChange.Decide(Decision decision) -> decisions.put(decision.transactionId(), decision);
             case IntentChange.Forget(TransactionId transactionId) -> decisions.remove(transactionId);
             case IntentChange.Fence fence -> minInitialRank = fence.minInitialRank();
+            case IntentChange.ReportForeignWrite(long micros) -> reportedForeignMicros = micros;
             case IntentChange.ReserveRank(long rank) -> reservedRank = rank;
             case IntentChange.SetAppliedRanks(AppliedRanks ranks) -> appliedRanks = ranks;
         }

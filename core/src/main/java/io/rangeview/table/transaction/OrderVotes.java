@@ -3,6 +3,7 @@ package io.rangeview.table.transaction;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.OrderVote;
 import io.rangeview.request.transaction.PartOrder;
 import io.rangeview.request.transaction.PartOrder.OwnParts;
@@ -19,11 +20,17 @@ final class OrderVotes {
     private final boolean hasResendHash;
     private final long earliestIssueMicros;
     private final OrderVote[] votesByPart;
+    private final boolean hasVotes;
+
+    /** Whether a transaction of a lower rank, in any partition, has met a foreign write since this one's issue. */
+    private boolean mayInheritForeignWrite;
 
     OrderVotes(List<PartitionWrite> parts) {
         this.rowSetHash = parts.stream().mapToLong(OrderVotes::hashRows).sum();
         this.hasResendHash = parts.getFirst().resendHash() != 0;
         this.earliestIssueMicros = parts.getFirst().timestamp().getEarliestIssueMicros();
+        this.hasVotes = parts.getFirst().conditions() == null
+                && parts.getFirst().timestamp().source() == WriteTimestamp.Source.DRIVER;
         this.votesByPart = new OrderVote[parts.size()];
         Arrays.fill(votesByPart, OrderVote.NONE);
     }
@@ -38,11 +45,20 @@ final class OrderVotes {
                 vote.pendingParts());
     }
 
+    /** Returns the argument of the reservation. Without votes, the transaction may be a foreign write for a part that it has met. */
+    synchronized long findReportedMicros() {
+        return hasVotes ? Math.max(1, findForeignMicros(new BitSet(0))) : Long.MAX_VALUE;
+    }
+
+    synchronized void addReservation(long foreignMicros) {
+        mayInheritForeignWrite = foreignMicros >= earliestIssueMicros;
+    }
+
     /** Returns the parts that must vote again once none of {@code awaitedParts} precedes them. */
     synchronized List<Integer> listWaitingParts(OwnParts awaitedParts) {
         boolean mayChangeOutcome = awaitedParts == OwnParts.UNRESOLVED
-                || hasFlag(OrderVote.MAY_BE_DUPLICATE)
-                || mayFollowOvertake(new BitSet(0));
+                ? mayInheritForeignWrite
+                : hasFlag(OrderVote.MAY_BE_DUPLICATE) || mayFollowOvertake(new BitSet(0));
         BitSet omittedIndexes = selectOmittedParts();
         if (!mayChangeOutcome || (omittedIndexes.cardinality() == votesByPart.length && findRefusal() == null)) {
             return List.of();

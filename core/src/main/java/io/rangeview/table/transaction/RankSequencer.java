@@ -3,6 +3,7 @@ package io.rangeview.table.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.RequestException;
+import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.request.transaction.Vote;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reserves ranks in real-time order without a clock: a rank exceeds all that any node had received before it was requested. Three
  * ranges store the highest one, and a reservation reads and then writes a majority of them. Thread-safe.
+ *
+ * <p>They also store the last foreign write that a transaction has met. A reservation returns at least what those of all lower ranks have reported,
+ * because its last majority has a range that their first one has reached before.
  */
 final class RankSequencer {
     private static final int RANGE_COUNT = 3;
@@ -32,7 +36,7 @@ final class RankSequencer {
     private int runningCount;
     private @Nullable Reservation nextReservation;
 
-    private record Reservation(TransactionId firstId, long minRank, CompletableFuture<Vote> vote) {}
+    private record Reservation(TransactionId firstId, long minRank, long foreignMicros, CompletableFuture<Vote> vote) {}
 
     RankSequencer(TransactionSender sender, RangeLayout layout) {
         this.sender = sender;
@@ -42,17 +46,22 @@ final class RankSequencer {
     }
 
     /** Returns a vote for a rank of at least {@code minRank}. */
-    CompletableFuture<Vote> reserveRank(TransactionId id, long minRank) {
-        CompletableFuture<Vote> vote = joinNextReservation(id, minRank);
+    CompletableFuture<Vote> reserveRank(TransactionId id, long minRank, long foreignMicros) {
+        CompletableFuture<Vote> vote = joinNextReservation(id, minRank, foreignMicros);
         startNextReservation(0);
         return vote;
     }
 
-    private synchronized CompletableFuture<Vote> joinNextReservation(TransactionId id, long minRank) {
+    private synchronized CompletableFuture<Vote> joinNextReservation(
+            TransactionId id, long minRank, long foreignMicros) {
         Reservation next = nextReservation;
         nextReservation = next == null
-                ? new Reservation(id, minRank, new CompletableFuture<>())
-                : new Reservation(next.firstId(), Math.max(next.minRank(), minRank), next.vote());
+                ? new Reservation(id, minRank, foreignMicros, new CompletableFuture<>())
+                : new Reservation(
+                        next.firstId(),
+                        Math.max(next.minRank(), minRank),
+                        Math.max(next.foreignMicros(), foreignMicros),
+                        next.vote());
         return nextReservation.vote();
     }
 
@@ -71,8 +80,8 @@ final class RankSequencer {
         if (reservation == null) {
             return;
         }
-        var _ = collectMajority(reservation.firstId(), reservation.minRank())
-                .thenCompose(votes -> storeHighestVote(reservation.firstId(), votes))
+        var _ = collectMajority(reservation, reservation.minRank())
+                .thenCompose(votes -> storeHighestVote(reservation, votes))
                 .whenComplete((vote, failure) -> {
                     startNextReservation(1);
                     if (failure == null) {
@@ -83,14 +92,21 @@ final class RankSequencer {
                 });
     }
 
-    private CompletableFuture<Vote> storeHighestVote(TransactionId id, List<Vote> votes) {
+    private CompletableFuture<Vote> storeHighestVote(Reservation reservation, List<Vote> votes) {
         Vote highest = votes.stream().reduce(Vote::mergeVote).orElseThrow();
         return votes.stream().allMatch(vote -> vote.rank() == highest.rank())
-                ? CompletableFuture.completedFuture(highest)
-                : collectMajority(id, highest.rank()).thenApply(_ -> highest);
+                ? CompletableFuture.completedFuture(addForeignMicros(highest, votes))
+                : collectMajority(reservation, highest.rank())
+                        .thenApply(lastVotes -> addForeignMicros(highest, lastVotes));
     }
 
-    private CompletableFuture<List<Vote>> collectMajority(TransactionId id, long minRank) {
+    private static Vote addForeignMicros(Vote highest, List<Vote> lastVotes) {
+        return Vote.createReserved(
+                new Position(highest.rank(), highest.timeMicros()),
+                lastVotes.stream().mapToLong(Vote::getForeignMicros).max().orElseThrow());
+    }
+
+    private CompletableFuture<List<Vote>> collectMajority(Reservation reservation, long minRank) {
         Majority majority = new Majority();
         int skippedRange = findSkippedRange();
         for (int range : ranges) {
@@ -99,7 +115,11 @@ final class RankSequencer {
                 continue;
             }
             addUnansweredCount(range, 1);
-            var _ = sender.sendRequest(range, new TransactionRequest.ReserveRank(id, minRank), 0)
+            var _ = sender.sendRequest(
+                            range,
+                            new TransactionRequest.ReserveRank(
+                                    reservation.firstId(), minRank, reservation.foreignMicros()),
+                            0)
                     .whenComplete((result, failure) -> {
                         addUnansweredCount(range, -1);
                         majority.addAnswer(failure == null ? Vote.fromResult(requireNonNull(result)) : null);

@@ -66,7 +66,7 @@
  *       follows are older than its issue, by more than clocks may differ. Otherwise it waits for its client's lower parts to be decided,
  *       omits the parts that they overwrite, and is refused if that does not suffice.
  *   <li>A client's earlier batches on the same rows must then precede the overtake too. So each batch inherits their last foreign write, and
- *       waits for those that are undecided and may not have reported it.
+ *       waits for those that are undecided and may not have reported it, unless its reservation shows that no batch has met a recent one.
  *   <li>With the client jar, a duplicate commits without effect. <b>Refuse</b> records an {@code Invalid} in the home range, and so stops all other attempts.
  * </ul>
  *

@@ -224,17 +224,23 @@ final class LateWriteTest {
         ranges.write(setDepot(3, issueTimestamp(CLIENT), "fourth"));
         WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
         runBatch(setDepot(3, other, "other"), setDepot(0, other, "other"));
+        // This batch makes the first one reserve a rank, so that it is not optimistic.
+        ranges.startTransaction(
+                createWrite(0, WriteTimestamp.NONE, update(2, DEPOT, "unrelated")),
+                createWrite(1, WriteTimestamp.NONE, update(2, DEPOT, "unrelated")));
+        ranges.deliverAll(isRequest(Prepare.class));
         ranges.startTransaction(setDepot(0, first, "first"), setDepot(1, first, "first"));
-        ranges.deliverAll(isRequest(Decide.class).negate().or(_ -> !firstBatchState.equals("undecided")));
-        ranges.confirmOptimisticParts();
+        ranges.deliverAll(isOfAttempt(2).and(isRequest(Prepare.class)));
+        ranges.deliverAll(
+                isRequest(Decide.class).and(isOfAttempt(2)).negate().or(_ -> !firstBatchState.equals("undecided")));
         ranges.startTransaction(setDepot(1, second, "second"), setDepot(2, second, "second"));
-        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll(isOfAttempt(3));
         if (firstBatchState.equals("evicted")) {
             ranges.evictRecentWrites(2);
         }
 
         var result = ranges.startTransaction(setDepot(2, third, "third"), setDepot(3, third, "third"));
-        ranges.deliverAll(isOfAttempt(1).negate());
+        ranges.deliverAll(isOfAttempt(2).negate());
         ranges.deliverAll();
 
         assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
@@ -245,6 +251,7 @@ final class LateWriteTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void batchesOnAHotRowOrOnEqualRowsDoNotAwaitEachOthersDecisions(boolean hasEqualRows) {
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
         for (int index = 0; index < 10; index++) {
             WriteTimestamp timestamp = issueTimestamp(CLIENT);
             ranges.startTransaction(
@@ -252,13 +259,39 @@ final class LateWriteTest {
                     createWrite(1, timestamp, update(hasEqualRows ? STOP : STOP + index, DEPOT, "other")));
         }
 
+        assertThat(countDecisionRounds()).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void overlappingBatchesDoNotAwaitEachOthersDecisionsWithoutAForeignWrite() {
+        for (int index = 0; index < 10; index++) {
+            WriteTimestamp timestamp = issueTimestamp(CLIENT);
+            ranges.startTransaction(
+                    setDepot(0, timestamp, "first"),
+                    createWrite(1, timestamp, update(STOP, DEPOT, "second"), update(2 + index, DEPOT, "third")));
+        }
+
+        assertThat(countDecisionRounds()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void lateBatchIgnoresAnotherClientsWriteToOtherCells() {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT), "later"));
+        ranges.write(setNote(1, issueTimestamp(OTHER_CLIENT), "other"));
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.SUCCESS);
+    }
+
+    private int countDecisionRounds() {
         int roundCount = 0;
         for (ranges.deliverAll(isRequest(Decide.class).negate()); !ranges.messages.isEmpty(); roundCount++) {
             List.copyOf(ranges.messages).forEach(ranges::deliverMessage);
             ranges.deliverAll(isRequest(Decide.class).negate());
         }
 
-        assertThat(roundCount).as("rounds of decisions").isLessThanOrEqualTo(3);
+        return roundCount;
     }
 
     @ParameterizedTest
@@ -268,7 +301,7 @@ final class LateWriteTest {
         Supplier<Answer> attempt = () -> isBatch
                 ? runBatch(setDepot(0, timestamp, "first"), setDepot(1, timestamp, "first"))
                 : getAnswer(ranges.write(setDepot(0, timestamp, "first")));
-        attempt.get();
+        assertThat(attempt.get()).isEqualTo(Answer.SUCCESS);
         ranges.write(requireDepot(setDepot(0, "conditional"), "first"));
 
         assertThat(attempt.get()).isEqualTo(Answer.SUCCESS);

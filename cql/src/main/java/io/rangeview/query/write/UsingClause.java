@@ -57,7 +57,7 @@ record UsingClause(
         }
         long driverMicros = execution.options().timestampMicros();
         if (driverMicros == QueryOptions.NO_TIMESTAMP) {
-            return WriteTimestamp.NONE;
+            return WriteTimestamp.NONE.withAttempt(attempt);
         }
         long writerId = attempt == null ? execution.client().writerId() : attempt.writerId();
         return new WriteTimestamp(
