@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,15 +189,24 @@ public final class PartitionEditor {
      * @param areOfThisWrite whether the deletes are this write's own
      */
     public boolean conflictsWithDeletes(List<PendingDelete.Remainder> remainders, boolean areOfThisWrite) {
-        for (PendingDelete.Remainder remainder : remainders) {
-
-            for (UpsertedRow upsert : upsertedRows) {
-                if (conflictsWithDelete(upsert, remainder, areOfThisWrite)) {
-                    return true;
-                }
-            }
+        if (remainders.isEmpty()) {
+            return false;
         }
-        return false;
+        NavigableMap<byte[], List<UpsertedRow>> upsertsByKey = upsertedRows.stream()
+                .collect(Collectors.groupingBy(
+                        upsert -> upsert.row().getKey(),
+                        () -> new TreeMap<>(Arrays::compareUnsigned),
+                        Collectors.toList()));
+        return remainders.stream()
+                .anyMatch(remainder -> !remainder.keys().isEmpty()
+                        && upsertsByKey
+                                .subMap(
+                                        remainder.keys().start(),
+                                        remainder.keys().end())
+                                .values()
+                                .stream()
+                                .flatMap(List::stream)
+                                .anyMatch(upsert -> conflictsWithDelete(upsert, remainder, areOfThisWrite)));
     }
 
     private static boolean conflictsWithDelete(

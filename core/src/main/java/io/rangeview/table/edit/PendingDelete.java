@@ -8,6 +8,8 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.changelog.WriteId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,18 +74,20 @@ public record PendingDelete(WriteId id, List<Remainder> remainders) implements E
         return remainders.stream().anyMatch(remainder -> remainder.keys().contains(rowKey));
     }
 
-    /** Returns the same delete, whose next steps take the rows at the ascending {@code rowKeys} first. */
+    /** Returns the same delete, whose next step takes as many as it can of the rows at the ascending {@code rowKeys}. */
     public PendingDelete prioritizeRows(List<byte[]> rowKeys) {
         List<Remainder> rowRemainders = new ArrayList<>();
         List<Remainder> otherRemainders = new ArrayList<>();
         for (Remainder remainder : remainders) {
             KeyRange keys = remainder.keys();
-            for (byte[] rowKey : rowKeys) {
-                if (keys.contains(rowKey)) {
-                    rowRemainders.add(new Remainder(KeyRange.ofKey(rowKey), remainder.order()));
-                    otherRemainders.add(new Remainder(keys.withEnd(rowKey), remainder.order()));
-                    keys = keys.withStart(KeyRange.getSuccessor(rowKey));
+            int searchResult = Collections.binarySearch(rowKeys, keys.start(), Arrays::compareUnsigned);
+            for (byte[] rowKey : rowKeys.subList(searchResult < 0 ? -searchResult - 1 : searchResult, rowKeys.size())) {
+                if (!keys.contains(rowKey) || rowRemainders.size() == PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY) {
+                    break;
                 }
+                rowRemainders.add(new Remainder(KeyRange.ofKey(rowKey), remainder.order()));
+                otherRemainders.add(new Remainder(keys.withEnd(rowKey), remainder.order()));
+                keys = keys.withStart(KeyRange.getSuccessor(rowKey));
             }
             otherRemainders.add(new Remainder(keys, remainder.order()));
         }

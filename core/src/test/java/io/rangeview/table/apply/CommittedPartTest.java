@@ -183,6 +183,33 @@ final class CommittedPartTest {
         assertThat(isLive(4000)).isTrue();
     }
 
+    @Test
+    void largePartSplitsADeleteOnlyByTheRowsOfOneStep() {
+        range.writeRows(5000, row -> assignBlobs(row, 1, 1));
+        PartId blocker = preparePart(List.of(assignBlobs(0, 1, 2)));
+        range.applyCommands(range.encodeWrite(
+                WriteKind.PLAIN,
+                range.createWrite(List.of(DELETE_PARTITION)).withTimestamp(createTimestamp(1, 500_000))));
+        assertThat(sendPrepare(range.createWrite(listOperations(3000, index -> assignBlobs(2000 + index, 1, 3)))
+                        .withTimestamp(createTimestamp(2, 0))))
+                .isNull();
+        PartId part = getLastPartId();
+        commitPart(blocker);
+        runIntent();
+
+        commitPart(part);
+        while (range.state.getIntents().hasIntents()) {
+            assertThat(range.state.getPendingWork().getDeletes())
+                    .allSatisfy(delete -> assertThat(delete.remainders().size()).isLessThan(5));
+            runIntent();
+        }
+
+        while (!range.state.getPendingWork().getDeletes().isEmpty()) {
+            range.applyCommands(Command.encodeContinueDelete(++range.nowMicros));
+        }
+        assertThat(range.countLiveRows()).isEqualTo(3000);
+    }
+
     private WriteTimestamp createTimestamp(int writerId, long offsetMicros) {
         return WriteTimestamp.ofDriver(range.nowMicros + offsetMicros, writerId);
     }
