@@ -23,8 +23,15 @@ client that has raised its timeout.
 | Running every request that may have been acknowledged | 2,216 of 6,948. The backlog was in the client, so the first reused id arrived seconds after the first timeout |
 | Also taking a timestamp before the answer as a timeout | 246 of 6,721, but `COPY FROM` failed: cqlsh sleeps between taking a timestamp and taking an id. Removed |
 
-**A bug of the first fix,** found by another independent model tester: after a pause of 12 s, all reads of 100 KB rows on a connection timed out for good. Held responses
-filled its `ReadWindow`, and reads that the client had abandoned then ran first. Neither counts there now.
+**Bugs of the first fix,** found by another independent model tester:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After a pause of 12 s, all reads of 100 KB rows on a connection timed out for good | Held responses filled its `ReadWindow`, and abandoned reads then ran first | Neither counts there |
+| After a pause of 9.5 s, 19 to 25 of 400 reads exceeded a timeout of 30 s | A hold lasted for 300 further requests | The guard follows the order of the driver's free ids, and holds a response only around its id's turn |
+| After the client's clock stepped back by 15 s, half of its reads timed out, and some were wrong | Its timestamps stood still, which looked like a delay | Steps of a few microseconds reset the clock's offset |
+| Partitions of 4 s gave thousands of wrong results | A response of 8 s could be retransmitted for 8 s more | `TCP_USER_TIMEOUT` follows the age of the responses |
+| Over a link of 8 Mbit/s, 735 of 1,362 results were wrong, as in 0.4.0 | Timely responses waited in queues | **Not fixed.** Counting the time since the queue was empty left 582 wrong, and its measured speed 390. Adding the kernel's round trip left 254, and was removed |
 
 **Still open.** The driver can time out with a timely response unread in its socket, or with the request still in its own queue. The node gets the same bytes as from a client that has read
 the response. With a timeout below the default, a saturated client therefore still loses acknowledged batches. With the default, it must lag by over 2 s: one of five runs of the low-priority
@@ -32,5 +39,5 @@ reads had 17 wrong results of 22,173, on a machine with a load of 3.5 for each c
 
 **Tests.** `ReusedStreamIdTest`, which also has the open case; `LateResponseGuardTest` and `RequestPacerTest`.
 
-**Cost.** Only for this driver before 3.26: a busy connection gets no response between 8 and 12 s after its request, and it is closed if the client's kernel acknowledges nothing for 8 s.
+**Cost.** Only for this driver before 3.26: a busy connection gets no response between 8 and 12 s after its request, nor until that id's turn has passed. It is closed if the client's kernel acknowledges nothing for 9 s, or for as little as 1 s while responses are slow.
 Single writes of the Python and Node drivers wait for 6 s, not 8. `COPY FROM` of 400,000 rows with six processes took 17 s, against 19 s before (one run each).

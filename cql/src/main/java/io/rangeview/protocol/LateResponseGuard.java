@@ -7,6 +7,7 @@ import io.rangeview.query.api.QueryOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: no response is written once its id has arrived again, or while the driver may be about to reuse it. The protocol does
  * not carry the timeout, so the guard assumes the driver's default, and also the shortest one that it has recently seen expire.
- * From 80% of either, a response is held until that timeout is well over, and the client has stopped sending or has used
- * each of its free ids. A client that still waits then has a longer timeout, as cqlsh has. One that is idle and has used few ids gets it at once.
+ * The driver takes its free ids in the order in which they became free. So a response from 80% of either timeout on is held until many
+ * ids are certainly ahead of its own, or until that timeout is well over and the client has passed the id's turn or stopped sending.
+ * A client that still waits then has a longer timeout, as cqlsh has.
  *
  * <p>The driver can still time out with a timely response in its socket. So a request that may have received such a response is run in
  * any case, which makes its acknowledgement early and not false.
@@ -41,6 +43,15 @@ final class LateResponseGuard {
     /** The driver starts with this many free ids, uses them in turn, and adds one whenever none is free. */
     private static final int INITIAL_STREAM_ID_COUNT = 300;
 
+    /** More than a client takes while a response is in transit. */
+    private static final int MIN_PRECEDING_ID_COUNT = 64;
+
+    /** While its clock is behind an earlier timestamp, the driver adds 1 for each request. Building one takes far longer. */
+    private static final long MAX_STOPPED_CLOCK_STEP_MICROS = 5;
+
+    /** Keeps the time in the kernel's queue short, where the guard cannot see it. */
+    private static final long MAX_KERNEL_QUEUE_BYTES = 128 << 10;
+
     private final Channel channel;
     private final InFlightUsage usage;
     private final Int2ObjectHashMap<Request> requestsByStreamId = new Int2ObjectHashMap<>();
@@ -49,7 +60,21 @@ final class LateResponseGuard {
     private boolean isCheckScheduled;
     private int idleCheckCount;
     private int streamIdCount = INITIAL_STREAM_ID_COUNT;
-    private long arrivalCount;
+
+    /** The client has taken every id that became free before this time. */
+    private long consumedUntilNanos = Long.MIN_VALUE;
+
+    /** When no response was last seen waiting for the socket. */
+    private long emptyQueueNanos;
+
+    /** The bytes of the results that were written since then. */
+    private long queuedBytes;
+
+    /** The speed of the link when responses last had to wait for it. */
+    private double nanosPerByte;
+
+    private long deliveryTimeoutSeconds;
+    private long deliveryTimeoutEndNanos;
     private long latestTimestampMicros = QueryOptions.NO_TIMESTAMP;
     private @Nullable Request latestRequest;
     private long observedTimeoutNanos;
@@ -79,20 +104,13 @@ final class LateResponseGuard {
         long timestampMicros;
 
         boolean isAnswered;
+        long answerNanos;
         boolean isFinished;
 
         @Nullable
         Runnable heldWriter;
 
-        int heldBytes;
-
-        /** The timeout after which the client sent the request that had the number {@link #rotationStartCount}. */
-        long rotationTimeoutNanos;
-
-        long rotationStartCount;
-
-        /** Until this {@link #arrivalCount}, the client has many free ids that it takes before this one. */
-        long safeArrivalCount;
+        int resultBytes;
 
         Request(FrameHeader header, long arrivalNanos, long timestampMicros) {
             this.header = header;
@@ -122,9 +140,9 @@ final class LateResponseGuard {
     /** Until this call, every response is written at once. */
     void enableChecks() {
         isEnabled = true;
-        // After a partition, the kernel would deliver a response of any age.
-        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int)
-                TimeUnit.NANOSECONDS.toMillis(getLateAgeNanos(DEFAULT_TIMEOUT_NANOS)));
+        emptyQueueNanos = getTimeNanos();
+        deliveryTimeoutEndNanos = emptyQueueNanos;
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_QUEUE_BYTES);
     }
 
     /** Records the header of a request, and abandons an unanswered one with its id. */
@@ -133,7 +151,7 @@ final class LateResponseGuard {
             return;
         }
         idleCheckCount = 0;
-        streamIdCount = Math.max(streamIdCount, streamId + 1);
+        var _ = estimateQueueNanos();
         Request request = requestsByStreamId.get(streamId);
         if (request != null) {
             finishRequest(request);
@@ -149,11 +167,12 @@ final class LateResponseGuard {
         long sendMicros = QueryOptions.NO_TIMESTAMP;
         boolean isRetry = timestampMicros != QueryOptions.NO_TIMESTAMP && timestampMicros < latestTimestampMicros;
         if (timestampMicros != QueryOptions.NO_TIMESTAMP) {
-            // A generator that repeats its value is no clock.
-            sendMicros = timestampMicros == latestTimestampMicros ? QueryOptions.NO_TIMESTAMP : timestampMicros;
+            sendMicros = timestampMicros;
+            boolean hasClockStopped =
+                    !isRetry && timestampMicros - MAX_STOPPED_CLOCK_STEP_MICROS <= latestTimestampMicros;
             latestTimestampMicros = Math.max(latestTimestampMicros, timestampMicros);
             long offsetMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos) - timestampMicros;
-            minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
+            minOffsetMicros = hasClockStopped ? offsetMicros : Math.min(minOffsetMicros, offsetMicros);
         } else if (latestRequest != null && nowNanos - latestRequest.arrivalNanos < CHECK_INTERVAL_NANOS) {
             // The requests of one burst share their delay.
             sendMicros = latestRequest.timestampMicros;
@@ -164,9 +183,13 @@ final class LateResponseGuard {
         if (previousRequest != null && (previousRequest.isAnswered || !isRetry)) {
             recordReuse(previousRequest, request);
         }
-        arrivalCount++;
-        request.safeArrivalCount =
-                arrivalCount + INITIAL_STREAM_ID_COUNT / 2 - usage.getRequestCount() - heldRequests.size();
+        if (header.streamId() >= streamIdCount) {
+            streamIdCount = header.streamId() + 1;
+            consumedUntilNanos = Math.max(consumedUntilNanos, getSendNanos(request));
+        } else if (previousRequest != null && previousRequest.isAnswered) {
+            consumedUntilNanos =
+                    Math.max(consumedUntilNanos, Math.min(previousRequest.answerNanos, getSendNanos(request)));
+        }
         if (timestampMicros != QueryOptions.NO_TIMESTAMP || sendMicros == QueryOptions.NO_TIMESTAMP) {
             latestRequest = request;
         }
@@ -211,7 +234,7 @@ final class LateResponseGuard {
     /** Returns whether {@link #submitResponse} would now hold the response. */
     boolean isLate(FrameHeader header) {
         Request request = isEnabled ? findRequest(header) : null;
-        return request != null && !request.isFinished && findNearTimeoutNanos(getAgeNanos(request)) != 0;
+        return request != null && !request.isFinished && findNearTimeoutNanos(estimateDeliveryAgeNanos(request)) != 0;
     }
 
     /**
@@ -228,12 +251,13 @@ final class LateResponseGuard {
         if (request == null || request.isFinished) {
             return;
         }
+        request.resultBytes = byteCount;
         if (!isLate(header)) {
+            limitDeliveryTime(request);
             writeResponse(request, writer);
             return;
         }
         request.heldWriter = writer;
-        request.heldBytes = byteCount;
         usage.addHeldResponseBytes(byteCount);
         heldRequests.add(request);
         scheduleCheck();
@@ -247,15 +271,34 @@ final class LateResponseGuard {
     private void checkHeldResponses() {
         isCheckScheduled = false;
         idleCheckCount = channel.config().isAutoRead() ? idleCheckCount + 1 : 0;
+        boolean isIdle = idleCheckCount > REQUIRED_IDLE_CHECK_COUNT;
+        boolean hasNoBacklog = isIdle
+                || (channel.config().isAutoRead()
+                        && latestRequest != null
+                        && getAgeNanos(latestRequest) < REQUIRED_IDLE_CHECK_COUNT * CHECK_INTERVAL_NANOS);
+        long precedingIdsNanos = hasNoBacklog ? findPrecedingIdsNanos() : Long.MAX_VALUE;
+        boolean hasOutlastedTimeout = false;
         for (Request request : List.copyOf(heldRequests)) {
             Runnable writer = request.heldWriter;
-            if (writer != null && mayRelease(request)) {
+            if (writer == null) {
+                continue;
+            }
+            long timeoutNanos = findNearTimeoutNanos(estimateDeliveryAgeNanos(request));
+            long expiryNanos = getSendNanos(request) + timeoutNanos + TIMER_DELAY_NANOS;
+            if (timeoutNanos == 0) {
+                limitDeliveryTime(request);
+                writeResponse(request, writer);
+            } else if (consumedUntilNanos >= expiryNanos || (isIdle && getTimeNanos() >= expiryNanos)) {
+                hasOutlastedTimeout = true;
+                writeResponse(request, writer);
+            } else if (precedingIdsNanos < getSendNanos(request) + getLateAgeNanos(timeoutNanos)
+                    && estimateQueueNanos() < CHECK_INTERVAL_NANOS) {
                 writeResponse(request, writer);
             }
         }
         heldRequests.removeIf(request -> request.isFinished);
         if (heldRequests.isEmpty()) {
-            if (idleCheckCount > REQUIRED_IDLE_CHECK_COUNT && getObservedTimeoutNanos() == 0) {
+            if (hasOutlastedTimeout && getObservedTimeoutNanos() == 0) {
                 minOffsetMicros = Long.MAX_VALUE;
             }
             idleCheckCount = 0;
@@ -263,23 +306,55 @@ final class LateResponseGuard {
         scheduleCheck();
     }
 
-    private boolean mayRelease(Request request) {
-        long ageNanos = getAgeNanos(request);
-        long timeoutNanos = findNearTimeoutNanos(ageNanos);
-        boolean isIdle = idleCheckCount > REQUIRED_IDLE_CHECK_COUNT;
-        if (timeoutNanos == 0 || (isIdle && arrivalCount < request.safeArrivalCount)) {
-            return true;
+    /** Returns the time since which {@link #MIN_PRECEDING_ID_COUNT} of the client's free ids are free. */
+    private long findPrecedingIdsNanos() {
+        return LongStream.concat(
+                        LongStream.range(requestsByStreamId.size(), INITIAL_STREAM_ID_COUNT)
+                                .map(_ -> Long.MIN_VALUE),
+                        requestsByStreamId.values().stream()
+                                .filter(request -> request.isAnswered)
+                                .mapToLong(request -> request.answerNanos))
+                .sorted()
+                .skip(MIN_PRECEDING_ID_COUNT - 1)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Makes the kernel close the connection rather than deliver this response after its timeout, as after a partition. */
+    private void limitDeliveryTime(Request request) {
+        long timeoutSeconds = Math.max(
+                1, TimeUnit.NANOSECONDS.toSeconds(DEFAULT_TIMEOUT_NANOS - estimateDeliveryAgeNanos(request)) - 1);
+        if (timeoutSeconds > deliveryTimeoutSeconds && getTimeNanos() < deliveryTimeoutEndNanos) {
+            return;
         }
-        long minAgeNanos = timeoutNanos + TIMER_DELAY_NANOS;
-        if (request.rotationTimeoutNanos != timeoutNanos
-                && latestRequest != null
-                && ageNanos - getAgeNanos(latestRequest) >= minAgeNanos) {
-            request.rotationTimeoutNanos = timeoutNanos;
-            request.rotationStartCount = arrivalCount;
+        deliveryTimeoutEndNanos = getTimeNanos() + DEFAULT_TIMEOUT_NANOS;
+        if (timeoutSeconds != deliveryTimeoutSeconds) {
+            deliveryTimeoutSeconds = timeoutSeconds;
+            channel.config()
+                    .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) TimeUnit.SECONDS.toMillis(timeoutSeconds));
         }
-        boolean hasUsedAllFreeIds = request.rotationTimeoutNanos == timeoutNanos
-                && arrivalCount - request.rotationStartCount >= streamIdCount;
-        return ageNanos >= minAgeNanos && (hasUsedAllFreeIds || isIdle);
+    }
+
+    private long estimateDeliveryAgeNanos(Request request) {
+        return getAgeNanos(request) + estimateQueueNanos();
+    }
+
+    /** Returns for how long a response would wait behind the unsent ones. */
+    private long estimateQueueNanos() {
+        long nowNanos = getTimeNanos();
+        long unsentBytes = usage.getResponseBytes() - usage.getHeldResponseBytes();
+        if (unsentBytes == 0) {
+            emptyQueueNanos = nowNanos;
+            queuedBytes = 0;
+        } else if (nowNanos - emptyQueueNanos >= MIN_TIMEOUT_NANOS) {
+            nanosPerByte =
+                    (double) (nowNanos - emptyQueueNanos) / Math.max(queuedBytes - unsentBytes, MAX_KERNEL_QUEUE_BYTES);
+        }
+        return unsentBytes == 0 ? 0 : (long) ((unsentBytes + MAX_KERNEL_QUEUE_BYTES) * nanosPerByte);
+    }
+
+    private long getSendNanos(Request request) {
+        return getTimeNanos() - getAgeNanos(request);
     }
 
     /** Returns the longest assumed timeout that a request of this age has almost or fully reached, or 0. */
@@ -319,13 +394,16 @@ final class LateResponseGuard {
 
     private void writeResponse(Request request, Runnable writer) {
         request.isAnswered = true;
+        request.answerNanos = getTimeNanos();
         finishRequest(request);
+        queuedBytes += request.resultBytes;
         writer.run();
     }
 
     private void finishRequest(Request request) {
-        usage.addHeldResponseBytes(-request.heldBytes);
-        request.heldBytes = 0;
+        if (request.heldWriter != null) {
+            usage.addHeldResponseBytes(-request.resultBytes);
+        }
         request.heldWriter = null;
         request.isFinished = true;
     }

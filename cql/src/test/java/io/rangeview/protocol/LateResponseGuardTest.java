@@ -4,10 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.protocol.codec.FrameHeader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +21,19 @@ final class LateResponseGuardTest {
     private static final CqlLimits LIMITS = CqlLimits.createForHeap(1 << 30);
     private static final int RESULT_BYTES = 1000;
 
-    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final Map<ChannelOption<?>, Object> socketOptions = new HashMap<>();
+    private final EmbeddedChannel channel = EmbeddedChannel.builder()
+            .config(new DefaultChannelConfig(new EmbeddedChannel()) {
+                @Override
+                public <T> boolean setOption(ChannelOption<T> option, T value) {
+                    socketOptions.put(option, value);
+                    return true;
+                }
+            })
+            .build();
     private final InFlightUsage usage = InFlightUsage.createForNode(LIMITS).createForConnection(LIMITS);
     private final List<String> writtenResponses = new ArrayList<>();
+    private int nextIdIndex;
     private long clientMicros = 1_000_000_000;
     private final LateResponseGuard guard = new LateResponseGuard(channel, usage);
 
@@ -56,8 +72,8 @@ final class LateResponseGuardTest {
     @Test
     void answersAClientWithALongerTimeoutOnceTheDefaultOneIsOver() {
         FrameHeader request = sendRequest(0, 0);
-        sendAnsweredRequests(200);
-        advanceMillis(6_000);
+        IntStream.range(1, 512).forEach(streamId -> sendRequest(streamId, 0));
+        advanceMillis(8_000);
         answerRequest(request, "late");
 
         advanceMillis(3_900);
@@ -78,15 +94,64 @@ final class LateResponseGuardTest {
     }
 
     @Test
-    void answersABusyClientOnlyAfterItHasUsedEachFreeId() {
+    void holdsAResponseOnlyAroundTheTurnOfItsId() {
         FrameHeader request = sendRequest(0, 0);
-        advanceMillis(15_000);
+        sendAnsweredRequests(1_100, 10);
         answerRequest(request, "late");
 
-        sendAnsweredRequests(299);
+        sendAnsweredRequests(380, 10);
         assertThat(writtenResponses).isEmpty();
-        sendAnsweredRequests(30);
+        sendAnsweredRequests(40, 10);
         assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void answersASteadyClientLongBeforeTheTurnOfTheId() {
+        FrameHeader request = sendRequest(0, 0);
+        sendAnsweredRequests(200, 50);
+        answerRequest(request, "late");
+
+        sendAnsweredRequests(3, 50);
+
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void doesNotTakeAStoppedClockOfTheClientForADelay() {
+        long timestampMicros = clientMicros + 1_000;
+        for (int second = 0; second < 15; second++) {
+            FrameHeader header = new FrameHeader(4, 0, second + 1, Opcode.EXECUTE, 0);
+            guard.addRequest(header, timestampMicros++);
+            answerRequest(header, "timely");
+            assertThat(writtenResponses).hasSize(second + 1);
+            advanceMillis(1_000);
+        }
+    }
+
+    @Test
+    void countsTheTimeBehindUnsentResponses() {
+        FrameHeader request = sendRequest(1, 0);
+        usage.addResponseBytes(RESULT_BYTES);
+        advanceMillis(5_000);
+
+        assertThat(guard.isLate(request)).isTrue();
+        usage.addResponseBytes(-RESULT_BYTES);
+        assertThat(guard.isLate(request)).isFalse();
+    }
+
+    @Test
+    void letsTheKernelRetransmitOnlyUntilTheTimeout() {
+        assertThat(socketOptions).containsEntry(EpollChannelOption.TCP_USER_TIMEOUT, 9_000);
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(7_500);
+
+        answerRequest(request, "timely");
+        answerRequest(sendRequest(2, 0), "immediate");
+        assertThat(socketOptions).containsEntry(EpollChannelOption.TCP_USER_TIMEOUT, 1_000);
+
+        advanceMillis(10_000);
+        answerRequest(sendRequest(3, 0), "immediate");
+        assertThat((int) socketOptions.get(EpollChannelOption.TCP_USER_TIMEOUT)).isBetween(8_000, 9_000);
     }
 
     @Test
@@ -214,18 +279,19 @@ final class LateResponseGuardTest {
         assertThat(writtenResponses).isEmpty();
     }
 
-    /** Sends one request every 10 ms. */
-    private void sendAnsweredRequests(int count) {
+    /** Uses the ids from 1 to 299 in turn. */
+    private void sendAnsweredRequests(int count, int intervalMillis) {
         for (int index = 0; index < count; index++) {
-            guard.submitResponse(sendRequest(1 + index % 299, 0), 0, () -> {});
-            advanceMillis(10);
+            guard.submitResponse(sendRequest(1 + nextIdIndex++ % 299, 0), 0, () -> {});
+            advanceMillis(intervalMillis);
         }
     }
 
     private FrameHeader sendRequest(int streamId, int delayMillis) {
         FrameHeader header = new FrameHeader(4, 0, streamId, Opcode.EXECUTE, 0);
         guard.recordStreamId(streamId);
-        guard.addRequest(header, ++clientMicros - MILLISECONDS.toMicros(delayMillis));
+        clientMicros += 20;
+        guard.addRequest(header, clientMicros - MILLISECONDS.toMicros(delayMillis));
         return header;
     }
 
