@@ -66,6 +66,7 @@ describes today's.
 - [Concurrent logged batches left half of each](design/concurrent-logged-batches.md)
 - [Logged batches as transactions](design/transactions.md)
 - [Real-time order of batches without clocks](design/reserved-ranks.md)
+- [Late writes without backdating](design/late-writes.md)
 - [Counters](design/counters.md)
 - [Expiry, multi-cell columns and dropped columns](design/expiry-and-multi-cell-columns.md)
 - [Schema changes that a node misses, and view functions that change](design/schema-changes.md)

@@ -50,7 +50,7 @@ On a busy machine, one coordinator of a bulk load fell over 2,048 writes behind 
 A partition without any record shows that no attempt was applied, so such a write now passes. A truncation or a recent claim leaves no record either, so each disables the rule.
 Writes to stored partitions can still time out. Ending that needs the hashes on disk, which is not built.
 
-## Without driver timestamps: a failed attempt
+## Without driver timestamps
 
 With `use_client_timestamp = False`, a resend equals a repeated statement. A prototype hashed such writes without a time, and
 [challenged](late-attempts.md) one that changes a value if its range knew the hash or had evicted one like it. The default retry policy answers a challenge only in a first attempt.
@@ -70,7 +70,7 @@ Python 3.25 inserted rows with a clustering key from `now()` into one partition 
 In the middle column, a new write took another one's challenge, whose answer was then challenged again. The marker fixes that: the driver's retry takes its consistency level from the error,
 so the node can choose an unusual one. We had believed that no error makes a driver echo a value.
 
-**It was not kept.** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
+**It was [kept](../bugs/write-order/resend-without-timestamp.md) only in 0.5.0.** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
 Challenging only after the earlier connection has closed would miss a connection that has broken only at the client's end, and still refuse a script that runs twice.
 The two applications differ only in how they react to an error, and one of them shows every error to its caller.
 

@@ -27,7 +27,7 @@ That needs a coordinator whose clock is behind the partition's ranks. `Transacti
 
 **A stopped range kept one request of every reservation** until its timeout, each with a permit of the coordinator. A range is now skipped once it alone has 16.
 
-**Open: an overtaken batch is backdated by clocks.** It loses to whatever has a later time than the write that overtook it, and skew can give an earlier, acknowledged write such a time.
+**An overtaken batch was backdated by clocks,** until [feature version 7](late-writes.md). It loses to whatever has a later time than the write that overtook it, and skew can give an earlier, acknowledged write such a time.
 With five batches of two clients and coordinators that differ by up to 20 ms either way, 15 of about 5,800 random interleavings had no serial order. With 1 ms, 4 of the first 1,630 had none.
 A vote two stamp ticks above the partition's applied writes left 2 failures in the first 5,212 seeds, where there had been 14. In both, the batch went before the provisional time of a part that was not yet confirmed.
 Waiting for that part's final time was not tried. Across partitions, an earlier and a later write of another client differ only in their times, so a full remedy must refuse the batch or order all writes without clocks.

@@ -5,6 +5,7 @@ import com.datastax.dse.driver.internal.core.cql.reactive.DefaultReactiveResultS
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import com.datastax.oss.driver.api.core.session.Request;
 import com.datastax.oss.driver.api.core.type.reflect.GenericType;
 import com.datastax.oss.driver.internal.core.cql.ResultSets;
@@ -117,7 +118,7 @@ public final class OrderedSession extends SessionWrapper implements CqlSession {
         return session.executeAsync(Payloads.addEntries(statement, entries)).whenComplete((result, failure) -> {
             if (failure == null) {
                 truncations.removeTruncations(fencedTruncations);
-            } else {
+            } else if (!(failure instanceof QueryValidationException)) {
                 truncatedTable.ifPresent(name -> truncations.addTruncation(name, sequenceNumber));
             }
         });

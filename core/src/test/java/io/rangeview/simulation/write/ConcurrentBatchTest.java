@@ -13,6 +13,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -126,22 +127,15 @@ final class ConcurrentBatchTest {
 
     @Test
     void delayedBatchThatWouldLoseToAnotherClientIsAppliedNowhere() {
-        List<PartitionWrite> delayedBatch = createBatch(1, INSERTION, INSERTION);
-        WriteTimestamp laterTimestamp = delayedBatch.getFirst().timestamp().withMicros(2);
-        List<PartitionWrite> laterBatch = createBatch(2, DELETION, DELETION, DELETION).stream()
-                .skip(1)
-                .map(write -> write.toBatchPart(laterTimestamp))
-                .toList();
-        cluster.callNode(0, node -> node.getDatabase().writeBatch(laterBatch));
-        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(3, DELETION, DELETION)));
+        sendDelayedBatch();
 
-        Throwable failure = cluster.callNode(
-                2, node -> node.getDatabase().writeBatch(delayedBatch).handle((_, cause) -> cause));
-
-        assertThat(failure)
-                .cause()
-                .hasMessageStartingWith("The batch was not applied: a later write of the same client");
         assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the delayed batch]")
+    void delayedBatchThatLosesInOnePartitionLosesInAll() {
+        assertThat(sendDelayedBatch()).as("failure of the delayed batch").isNull();
     }
 
     @Test
@@ -233,5 +227,18 @@ final class ConcurrentBatchTest {
                         WriteTimestamp.ofDriver(timestampMicros, timestampMicros),
                         false))
                 .toList();
+    }
+
+    private Throwable sendDelayedBatch() {
+        List<PartitionWrite> delayedBatch = createBatch(1, INSERTION, INSERTION);
+        WriteTimestamp laterTimestamp = delayedBatch.getFirst().timestamp().withMicros(2);
+        List<PartitionWrite> laterBatch = createBatch(2, DELETION, DELETION, DELETION).stream()
+                .skip(1)
+                .map(write -> write.toBatchPart(laterTimestamp))
+                .toList();
+        cluster.callNode(0, node -> node.getDatabase().writeBatch(laterBatch));
+        cluster.callNode(1, node -> node.getDatabase().writeBatch(createBatch(3, DELETION, DELETION)));
+        return cluster.callNode(
+                2, node -> node.getDatabase().writeBatch(delayedBatch).handle((_, cause) -> cause));
     }
 }

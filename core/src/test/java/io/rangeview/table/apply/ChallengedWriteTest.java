@@ -390,6 +390,21 @@ final class ChallengedWriteTest {
     }
 
     @Test
+    @ExpectedFailure(message = "[answer to the retry]")
+    void retryOfAMonotonicWriterIsAppliedAfterItsOvertakeIsEvicted() {
+        write(createRetry(Declaration.MONOTONIC, NOW_MICROS + 1), SOUTH, update(2, DEPOT, "south"));
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), update(2, DEPOT, "other"));
+        evictWrites();
+        range.advanceTime(Duration.ofSeconds(10));
+        WriteTimestamp retry = createRetry(Declaration.MONOTONIC, NOW_MICROS);
+
+        assertThat(write(retry, NORTH, update(2, DEPOT, "north"), update(3, DEPOT, "north")))
+                .as("answer to the retry")
+                .isEqualTo(Answer.APPLIED);
+        assertThat(range.readRows(DEPOT)).containsExactly("south", "other", "north");
+    }
+
+    @Test
     void monotonicWriteLosesToItsLaterWriteWhateverItsDelay() {
         write(createRetry(Declaration.MONOTONIC, NOW_MICROS + 1), SOUTH);
         range.advanceTime(Duration.ofSeconds(10));

@@ -18,8 +18,10 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -229,6 +231,24 @@ final class TransactionOrderTest {
         assertThat(readDepots()).containsExactly("later", pauseSeconds == 0 ? "acknowledged" : "overtaken");
     }
 
+    /** The other client's batch shares the partition of the overtake, or only the other one. */
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    @ExpectedFailure(message = "[result of the overtaken batch]")
+    void overtakenBatchReplacesWhatWasAcknowledgedJustBeforeItsIssue(int sharedRange) {
+        startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", sharedRange, 3);
+        ranges.deliverAll();
+        var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
+        WriteTimestamp timestamp = createTimestamp(CLIENT, 0);
+        ranges.startTransaction(
+                createWrite(0, timestamp, update(STOP, NOTE, "later")), setDepot(2, timestamp, "later"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll();
+
+        assertThat(result).as("result of the overtaken batch").isCompleted();
+        assertThat(readDepots()).containsExactly("overtaken", "overtaken");
+    }
+
     private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
         ScriptedRanges cluster = new ScriptedRanges();
         List<Batch> batches = new ArrayList<>();
@@ -248,10 +268,7 @@ final class TransactionOrderTest {
         }
         List<Batch> appliedBatches = new ArrayList<>();
         for (int index = 0; index < batchCount; index++) {
-            // Only a client with several batches can overtake itself, and only another client can make that fail.
-            if (clientCount > 1
-                    && clientCount < batchCount
-                    && results.get(index).isCompletedExceptionally()) {
+            if (mayBeRefused(batches.get(index), batches) && results.get(index).isCompletedExceptionally()) {
                 assertRefused(results.get(index));
             } else {
                 assertThat(results.get(index)).isCompleted();
@@ -267,6 +284,27 @@ final class TransactionOrderTest {
         }
         values.values().removeIf(Objects::isNull);
         return hasSerialOrder(appliedBatches, Map.of(), values);
+    }
+
+    /** A refusal takes a later batch of its client in one of its rows, and another client's write to a cell of it or of its client's earlier batches. */
+    private static boolean mayBeRefused(Batch batch, List<Batch> batches) {
+        List<Batch> ownBatches = batches.stream()
+                .filter(other ->
+                        other.timestamp().writerId() == batch.timestamp().writerId())
+                .toList();
+        List<String> cells = ownBatches.stream()
+                .filter(own -> own.timestamp().micros() <= batch.timestamp().micros())
+                .flatMap(own -> listCells(own).stream())
+                .toList();
+        return ownBatches.stream()
+                        .anyMatch(own ->
+                                own.timestamp().micros() > batch.timestamp().micros()
+                                        && !Collections.disjoint(
+                                                own.columnsByRange().keySet(),
+                                                batch.columnsByRange().keySet()))
+                && batches.stream()
+                        .anyMatch(
+                                other -> !ownBatches.contains(other) && !Collections.disjoint(listCells(other), cells));
     }
 
     /** Tries each order of {@code batches} in which a client's batches follow each other wherever they share a cell. */

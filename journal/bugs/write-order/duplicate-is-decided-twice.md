@@ -1,0 +1,17 @@
+# A duplicate of a batch or conditional write took effect again
+
+**Found by** independent model testers (history, streams).
+
+**How it showed.** With the client jar and speculative executions, 75 of 6,000 acknowledged batches were undone by the second execution of an earlier one. A conditional write that had answered
+`[applied] = false` was evaluated again later, and applied.
+
+**Cause.** A vote saw only applied writes and strictly higher timestamps, so it missed an attempt that was still an intent. Only the Python driver's conditional writes were recognized at all.
+
+**Fix.** The jar's generator and timestamp identify a write. A duplicate waits for the decision of the attempt before it, and then succeeds without effect. A conditional one gets `WriteTimeout`,
+or a challenge once the record is evicted or if the driver declares nothing. An `Invalid` is recorded too, for a batch in its home range, so no other attempt is applied afterwards.
+
+**Wrong guess.** Challenging the undeclared duplicates of every conditional batch also hit the Python driver's resends, whose hash only the decision carries. The cluster simulation showed that in 4 of 16 seeds.
+
+**Tests.** The `duplicateOf...` cases of `LateWriteTest`; `PipelinedHistoryTest`.
+
+**Cost.** One more round trip before the jar's batch gets `Invalid`. [The design](../../design/late-writes.md) has the rules, the rejected ones and the costs.

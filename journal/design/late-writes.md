@@ -1,0 +1,73 @@
+# Late writes without backdating
+
+A write is *late* if a later write of its client to one of its rows, its *overtake*, precedes it in a log. A *foreign* write is one of another client, or one with conditions.
+Testers showed 19 scripts in which a late write gave a wrong answer, most with equal clocks. The simulation had shown none, because its transaction clients never pipelined.
+
+## The oracle came first
+
+`SerialOrderSearch` looks for an order of whole writes that explains the stored rows and the results of conditions, and keeps real time and each client's order on shared rows. `Invalid` excludes all attempts of a write.
+`PipelinedHistoryTest` feeds it short histories on the real range and transaction code, with duplicates, skewed and changing clocks, evictions and stalled coordinators. It still shows that feature version 6 fails.
+The workload `pipelines` of the cluster simulation adds elections and restarts. Neither has lists or reads between the writes.
+
+## The rules
+
+1. **A late write to one partition goes just before its first overtake, by log index** (`LateWrite`). It is refused if a condition or `USING TIMESTAMP` has used its cells since, or if both a foreign write and an earlier one of its client have followed.
+2. **A batch takes effect at its rank, and never overrides its client** (`PartVoter`, `OrderVotes`). A late one commits only if every foreign write that it follows is older than its issue by 2 s, the tolerance of clocks. If that fails, it omits the parts that its client has overwritten.
+3. **A batch inherits the foreign writes of its client's earlier batches on its rows,** and waits for the undecided ones.
+4. **Unknown is never timely.** A write with an evicted overtake has rule 2, with the stamps and per-partition bounds in place of the records. So has a write of several rows that precedes a batch.
+5. **The jar's attempts are decided once,** refusals included (`DecidedAttempts`).
+6. **An ordered session has sequence numbers,** and fences a `TRUNCATE` that timed out.
+
+## Why the issue, and not the overtake
+
+A prototype compared two ages, each from one clock: that of the overtake, and that of the last foreign write. It needs no bound on clocks, but it leaves a cycle. Let a client issue W, L, Y and Z, where neighbours share a row.
+Z is applied, then a foreign write G, then L and Y, and last W, which replaces G in a row that only W has. Y is late, but follows no foreign write. W is late, but G is older than its overtake L. Both commit, and W, L, Y, Z, G is a cycle.
+Only W's own issue bounds all that it must precede. No node sees a delay on the network, so the only lower bound of that time is the client's timestamp less the tolerance.
+
+With that bound, ages add nothing. Absolute times also need no rule for a change of leader, and do not creep forward as ages do, by a round trip with each inheritance.
+The price is a refusal after a foreign write that was acknowledged up to 2 s earlier.
+
+## Closing the chain
+
+A timely batch behind an undecided one of its client cannot know what that one follows, so a late third batch would inherit too little.
+
+| Option | Verdict |
+| --- | --- |
+| Mark the timely batch as following a foreign write | Refuses one client's pipelines |
+| A register for each client, in one range or beside the rank reservations | A late write to one partition cannot ask it during apply |
+| Every batch polls until its client's lower parts are decided | The prototype was 15 times slower with 200 in flight |
+| The vote waits in the range, and the entry of the last decision answers it | Chosen, with two exceptions |
+
+A batch does not wait for one with the same rows, because it finds the same writes itself. Nor does it wait for one that has stored what its other parts follow, which a batch does once only one part waits. So a hot row forms no chain.
+
+**That alone collapsed.** A tester ran 300 threads of one session on 2 of 8 rows, and 62% of the batches timed out. So each rank reservation now reports the last foreign write that its batch has met, and returns the
+highest report of all lower ranks. If that is older than its issue, a batch has nothing to inherit and does not wait; none of 3,626 then failed. The value is one for the cluster, because a batch that arrives later and
+ranks lower must report for another client. While any contended batch meets a recent foreign write, the chain therefore returns.
+
+**The first version deadlocked.** A transaction that met nothing at its prepares saw later arrivals below its confirmed rank, and waited for them while they awaited its optimism. They rank above it in the end, so it now ignores those votes.
+
+## Costs
+
+The stock Java driver ran 8 threads for each session on three nodes, which shared four cores of a busy machine. Each figure is one run of 6 s.
+
+| Workload | Refused: 0.4.0 | Now | Rate against 0.4.0 |
+| --- | --- | --- | --- |
+| Updates of 4 rows, 3 sessions | 0 | 0 | |
+| With 10% conditional ones, 1 session | 0.4% | 1.0% | |
+| Batches of 2 of 8 rows, 1 session | 0 | 0 | 1.0 |
+| The same with 3 sessions; of 100 rows | 0; 0 | 10%; 1.1% | 0.7; 1.0 |
+| 3 sessions on the same rows, or on a hot row and a new one | 0 | 0 | |
+| 1 session with 200 threads: 2 of 8 rows; a hot row and a new one; the same rows | 0 | 0 | 0.24; 0.42; 0.53 |
+
+The rates are from before the reservations reported foreign writes, and the refusals from when those counted by row instead of by cell. None timed out at the driver's 2 s. Where clients took turns on three partitions and pipelined within each turn, 3% of the writes were refused. Each record is about 6 to 14 bytes larger.
+
+## Open
+
+- A conditional write can follow its client's later conditional one. Only a later plain write refuses it, because threads that test a row by setting a column to its own value would otherwise fail. The prototype that refused both cost 71 of 1,500 writes.
+- A late batch is refused although the foreign write to its cells was acknowledged before its issue. Counting whole rows had refused 4 to 9% where two sessions wrote different columns, and cells refuse none of those. No node knows the issue time more exactly.
+- A range delete shares a row with every write of its partition, so it overtakes writes to other rows. A stream then shows such a write without the cells that it has lost.
+- A read between an overtake and its late write misses that write.
+- Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
+- Without the jar, a write with an evicted overtake is still placed by times, and challenged.
+- `Invalid` is not recorded for the Node driver's speculative executions.
+- A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.
