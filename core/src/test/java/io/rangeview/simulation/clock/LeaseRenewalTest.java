@@ -19,6 +19,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +137,24 @@ final class LeaseRenewalTest {
         boolean isLiveLater = skewMillis > 0 ? renewLease(leaderIndex) : cluster.countRows(readerIndex, table) == 1;
 
         assertThat(isLiveLater).as("lease after a request found it expired").isEqualTo(isLiveFirst);
+    }
+
+    /** The reader's cluster time is ahead by more than a read near an expiry waits. */
+    @Test
+    @ExpectedFailure(message = "[renewal after a read found the lease expired]")
+    void readAndConditionAgreeOnAnExpiryAlthoughTheirClocksDifferMuch() {
+        int leaderIndex = cluster.findLeaderIndex();
+        int readerIndex = (leaderIndex + 1) % 3;
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        advanceToMillisOfSecond(700);
+        cluster.getMachine(readerIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(470));
+
+        boolean isLive = cluster.countRows(readerIndex, Shipments.TABLE) == 1;
+
+        assertThat(renewLease(leaderIndex) && !isLive)
+                .as("renewal after a read found the lease expired")
+                .isFalse();
     }
 
     @ParameterizedTest
