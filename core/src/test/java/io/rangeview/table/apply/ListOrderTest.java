@@ -23,6 +23,7 @@ import io.rangeview.schema.Operator;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import io.rangeview.table.recent.RecentWrites;
+import io.rangeview.testing.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +97,20 @@ class ListOrderTest {
 
         assertThat(write(timestamp, "append e")).isEqualTo(Kind.INVALID);
         assertThat(readList()).isEqualTo("[a,b,c,d]");
+    }
+
+    /** The previous test has the safe answer to this input. The append is valid, so the right answer is to store it. */
+    @Test
+    @ExpectedFailure(message = "[refusal of the earlier append]")
+    void pipelinedAppendThatIsDelayedByAMillisecondIsStored() {
+        write(2, "append e");
+        WriteTimestamp timestamp = createTimestamp(1)
+                .withIssueTime(new IssueTime(range.getNowMicros() + 1000, IssueTime.MIN_UNCERTAINTY_MICROS));
+
+        assertThat(write(timestamp, "append d"))
+                .as("refusal of the earlier append")
+                .isNull();
+        assertThat(readList()).isEqualTo("[a,b,c,d,e]");
     }
 
     @Test
