@@ -424,18 +424,20 @@ final class TransactionTest {
         var deletion = ranges.startTransaction(
                 setDepot(0, "a"), createWrite(1, WriteTimestamp.NONE, new RowOperation.DeleteRow(List.of())));
         var update = ranges.startTransaction(
-                setDepot(0, "b"), createWrite(1, WriteTimestamp.NONE, update(LAST_STOP, DEPOT, "b")));
+                setDepot(0, "b"), createWrite(1, WriteTimestamp.NONE, update(2 * LAST_STOP, DEPOT, "b")));
         ranges.deliverAll();
         assertThat(deletion).isNotDone();
         assertThat(update).isCompleted();
-        assertThat(ranges.readValue(1, LAST_STOP, NOTE)).isNull();
+        assertThat(ranges.readValue(1, 2 * LAST_STOP, NOTE)).isNull();
 
         ranges.applyCommand(1, Command.encodeContinueDelete(ranges.getNowMicros()));
         ranges.deliverAll();
 
         assertThat(List.of(deletion, update)).allMatch(result -> result.isDone());
-        assertThat(ranges.readValue(1, LAST_STOP, DEPOT)).isEqualTo("b");
-        assertThat(ranges.readValue(1, LAST_STOP, NOTE)).isNull();
+        assertThat(ranges.readValue(1, 2 * LAST_STOP, DEPOT)).isEqualTo("b");
+        for (int stop = 0; stop <= 2 * LAST_STOP; stop++) {
+            assertThat(ranges.readValue(1, stop, NOTE)).isNull();
+        }
         ranges.assertNothingIsUnfinished();
     }
 
