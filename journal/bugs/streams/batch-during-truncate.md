@@ -15,7 +15,7 @@ Holding back the schema entry would block the range's other tables.
 
 **Checked elsewhere.** The archive logs the rows of retained tables. A queued write of the old table is refused as stale, and runs again on the new one.
 
-**Not covered.** If the old table is released while a part is still open (a nearly full disk, an operator's release, a schema at its size limit), that part is applied nowhere, and is in no stream.
+**Not covered.** If the old table is released while a part is still open ([a nearly full disk, or a limit on retained tables](released-table-drops-changes.md)), that part is applied nowhere, and is in no stream.
 The `truncate` that follows covers its rows.
 
 **Test.** `TruncatedStreamTest`, and `ChangeStreamTest.recordsATruncationAfterTheRestOfAnEarlierDelete`. Both fail without the deferral.

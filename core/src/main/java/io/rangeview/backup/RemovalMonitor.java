@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangeview.backup.task.Steps;
 import io.rangeview.backup.task.TaskEnvironment;
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.RowKeys;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -100,22 +100,28 @@ public final class RemovalMonitor {
         measureIfDue(metadata.schema());
         List<Removal> expiredRemovals =
                 removals.stream().filter(this::isExpired).toList();
-        CompletableFuture<?> release = expiredRemovals.isEmpty()
-                ? releaseRemovals(selectRemovalsForSpace(metadata), "the disk is nearly full")
-                : awaitStreamParts(expiredRemovals)
-                        .thenCompose(_ -> releaseRemovals(expiredRemovals, "undrop_retention has passed"));
+        CompletableFuture<?> release = awaitTruncations(expiredRemovals)
+                .thenCompose(areRecorded -> areRecorded && !expiredRemovals.isEmpty()
+                        ? releaseRemovals(expiredRemovals, "undrop_retention has passed")
+                        : releaseRemovals(selectRemovalsForSpace(metadata), "the disk is nearly full"));
         return steps.awaitResult(
                         release.thenCompose(_ -> replaceUnknownTimes(removals)).handle((_, _) -> true))
                 .thenCompose(_ -> steps.awaitDelay(CHECK_INTERVAL_NANOS));
     }
 
-    /** A batch that precedes a truncation needs the old table to record its changes. */
-    private CompletableFuture<Void> awaitStreamParts(List<Removal> removals) {
-        boolean hasStream = removals.stream()
-                .filter(removal -> removal.cause() == Removal.Cause.TRUNCATE)
+    /** Yields whether the {@link TruncationBarrier} has passed within its timeout. */
+    private CompletableFuture<Boolean> awaitTruncations(List<Removal> removals) {
+        CompletableFuture<?> barrier =
+                TruncationBarrier.awaitTruncations(environment.database(), listBaseTables(removals));
+        return barrier.state() == Future.State.SUCCESS
+                ? completedFuture(true)
+                : steps.awaitResult(barrier.handle((_, failure) -> failure == null));
+    }
+
+    private static List<Table> listBaseTables(List<Removal> removals) {
+        return removals.stream()
                 .flatMap(removal -> removal.listBaseTables().stream())
-                .anyMatch(table -> table.options().containsKey(ChangeStreams.ID_OPTION));
-        return hasStream ? steps.awaitResult(environment.database().awaitSchemaInAllRanges()) : completedFuture(null);
+                .toList();
     }
 
     private CompletableFuture<Boolean> replaceUnknownTimes(List<Removal> removals) {
@@ -166,13 +172,11 @@ public final class RemovalMonitor {
         return removals.subList(0, count);
     }
 
-    private CompletableFuture<?> releaseRemovals(List<Removal> removals, String cause) {
+    private CompletableFuture<Void> releaseRemovals(List<Removal> removals, String cause) {
         if (removals.isEmpty()) {
-            return completedFuture(false);
+            return completedFuture(null);
         }
-        List<Table> tables = removals.stream()
-                .flatMap(removal -> removal.listBaseTables().stream())
-                .toList();
+        List<Table> tables = listBaseTables(removals);
         Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
         return environment
                 .database()

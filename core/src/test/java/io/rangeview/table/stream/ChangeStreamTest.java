@@ -18,6 +18,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.image.ImageKeys;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -133,6 +134,34 @@ final class ChangeStreamTest {
         assertThat(readChanges())
                 .endsWith("DELETE [a*2000] []", "TRUNCATE [] []", "INSERT [] [y]")
                 .hasSize(1202);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal of the write after the truncation]")
+    void acceptsAWriteAfterATruncationWhileAnEarlierDeleteIsUnfinished() {
+        startLargeDelete();
+        stream.truncateTable();
+        byte[] newWrite = encodeLaterWrite(getTable().id(), TestRange.update(1, TestRange.NOTE, "y"));
+
+        assertThat(range.apply(newWrite).getFirst().failure())
+                .as("refusal of the write after the truncation")
+                .isNull();
+    }
+
+    /** A nearly full disk and the limits on retained tables release a table without waiting. */
+    @Test
+    @ExpectedFailure(message = "[deletes before the truncation]")
+    void recordsTheRestOfADeleteWhoseTruncatedTableIsReleasedEarly() {
+        startLargeDelete();
+        stream.truncateTable();
+        stream.releaseRetainedTables();
+        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+
+        assertThat(readChanges().stream()
+                        .filter(change -> change.startsWith("DELETE"))
+                        .count())
+                .as("deletes before the truncation")
+                .isEqualTo(600);
     }
 
     @Test

@@ -44,6 +44,10 @@ public record TestStream(TestRange range) {
         setSchema(newSchema.replaceRemovals(removals));
     }
 
+    void releaseRetainedTables() {
+        setSchema(getSchema().withTables(getSchema().tables()).replaceRemovals(List.of()));
+    }
+
     /** Reads one change at a time, so that no page can take a large value from another of its changes. */
     public List<String> describeChanges() {
         List<String> descriptions = new ArrayList<>();

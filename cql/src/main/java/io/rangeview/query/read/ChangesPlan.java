@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.coordinator.StreamStarts;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
@@ -21,7 +22,6 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Operator;
-import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /**
  * A {@code SELECT} from {@code changes(table)}. One execution returns one page without a paging state, because its last cursor
@@ -38,7 +37,6 @@ import java.util.stream.IntStream;
  */
 public final class ChangesPlan implements Plan {
     private static final String CURSOR = "cursor";
-    private static final int MAX_PARALLEL_START_READS = 16;
 
     private final Table table;
     private final int streamId;
@@ -73,8 +71,8 @@ public final class ChangesPlan implements Plan {
             throw QueryException.createInvalid("the cursor must not be null; start with 'earliest' or 'latest'");
         }
         CompletableFuture<List<ReadResult>> results = switch (Values.decodeText(text)) {
-            case "earliest" -> readStarts(execution, ChangeCursor.EARLIEST_INDEX, new ArrayList<>());
-            case "latest" -> readStarts(execution, ChangeCursor.LATEST_INDEX, new ArrayList<>());
+            case "earliest" -> readStarts(execution, ChangeCursor.EARLIEST_INDEX);
+            case "latest" -> readStarts(execution, ChangeCursor.LATEST_INDEX);
             default ->
                 readRange(execution, parseCursor(text, execution.database().getMetadata()), computeRowLimit(execution))
                         .thenApply(List::of);
@@ -156,7 +154,8 @@ public final class ChangesPlan implements Plan {
             throw QueryException.createInvalid(
                     "the cursor is malformed; it must be 'earliest', 'latest' or the cursor of an earlier result");
         }
-        ChangeCursor expected = createCursor(metadata, metadata.getLayout().getRange(cursor.firstToken()), 0);
+        ChangeCursor expected = new StreamStarts(metadata, streamId)
+                .createCursor(metadata.getLayout().getRange(cursor.firstToken()), 0);
         if (cursor.clusterHash() != expected.clusterHash()
                 || cursor.firstToken() != expected.firstToken()
                 || cursor.lastToken() != expected.lastToken()) {
@@ -172,40 +171,15 @@ public final class ChangesPlan implements Plan {
         return cursor;
     }
 
-    private ChangeCursor createCursor(ClusterMetadata metadata, int range, long index) {
-        RangeLayout layout = metadata.getLayout();
-        return new ChangeCursor(
-                metadata.identity().clusterId().hashCode(),
-                streamId,
-                layout.getFirstToken(range),
-                layout.getLastToken(range),
-                0,
-                index,
-                0,
-                0);
-    }
-
     private int computeRowLimit(Execution execution) {
         int pageSize = execution.options().pageSize();
         return (int) Math.min(limit.evaluateLimit(execution.scope()), pageSize > 0 ? pageSize : Integer.MAX_VALUE);
     }
 
-    /** Adds the start of each remaining range to {@code results}. No limit applies, because a consumer needs all of them. */
-    private CompletableFuture<List<ReadResult>> readStarts(
-            Execution execution, long startIndex, List<ReadResult> results) {
-        ClusterMetadata metadata = execution.database().getMetadata();
-        int endRange = Math.min(metadata.getLayout().rangeCount(), results.size() + MAX_PARALLEL_START_READS);
-        List<CompletableFuture<ReadResult>> reads = IntStream.range(results.size(), endRange)
-                .mapToObj(range -> readRange(execution, createCursor(metadata, range, startIndex), 0))
-                .toList();
-        if (reads.isEmpty()) {
-            return CompletableFuture.completedFuture(results);
-        }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> {
-                    reads.forEach(read -> results.add(read.resultNow()));
-                    return readStarts(execution, startIndex, results);
-                });
+    /** No limit applies, because a consumer needs the start of every range. */
+    private CompletableFuture<List<ReadResult>> readStarts(Execution execution, long startIndex) {
+        return new StreamStarts(execution.database().getMetadata(), streamId)
+                .readStarts(startIndex, cursor -> readRange(execution, cursor, 0));
     }
 
     private CompletableFuture<ReadResult> readRange(Execution execution, ChangeCursor cursor, int rowLimit) {

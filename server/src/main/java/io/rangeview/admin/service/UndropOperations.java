@@ -9,6 +9,7 @@ import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.UndropRequest;
 import io.rangeview.admin.UndropResponse;
+import io.rangeview.backup.TruncationBarrier;
 import io.rangeview.backup.Undrop;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
@@ -71,6 +72,9 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
         if (tables.isEmpty() && name != null) {
             throw new AdminException(HTTP_NOT_FOUND, "no dropped or truncated rows of " + name + " are retained");
         }
+        BackupOperations.awaitStep(
+                TruncationBarrier.awaitTruncations(node.getDatabase(), tables),
+                "nothing was released, because a change stream does not show the TRUNCATE in every range yet");
         Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
         awaitChange(node.getDatabase()
                 .changeSchema(
