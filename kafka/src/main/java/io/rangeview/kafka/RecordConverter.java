@@ -88,6 +88,16 @@ final class RecordConverter {
                 .put("omitted", omittedNames.isEmpty() ? null : List.copyOf(omittedNames));
     }
 
+    /** Returns the value of a {@link StartRecord}. It has a key and both rows, whose columns are null. */
+    Struct createStartValue() {
+        return new Struct(valueSchema)
+                .put("operation", "start")
+                .put("time", Date.from(Instant.EPOCH))
+                .put("key", new Struct(keySchema))
+                .put("old", new Struct(rowSchema))
+                .put("new", new Struct(rowSchema));
+    }
+
     private Schema createRowSchema(String name, List<ChangeColumn> columns) {
         SchemaBuilder builder = SchemaBuilder.struct().name(name).optional();
         columns.forEach(

@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,6 +17,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -103,6 +105,10 @@ final class SourceConfiguration extends AbstractConfig {
         return getString(START).equals("earliest");
     }
 
+    boolean hasTransformations() {
+        return !Objects.toString(originals().get("transforms"), "").isBlank();
+    }
+
     String getTopic(String tableName) {
         return getString(TOPIC_PREFIX) + tableName;
     }
@@ -113,6 +119,15 @@ final class SourceConfiguration extends AbstractConfig {
     }
 
     CqlSession openSession() {
+        return createSessionBuilder().build();
+    }
+
+    /** Uses {@code nodeAddress} besides the configured contact points. */
+    CqlSession openSession(InetSocketAddress nodeAddress) {
+        return createSessionBuilder().addContactPoint(nodeAddress).build();
+    }
+
+    private CqlSessionBuilder createSessionBuilder() {
         ClassLoader pluginLoader = SourceConfiguration.class.getClassLoader();
         CqlSessionBuilder builder = CqlSession.builder()
                 .withClassLoader(pluginLoader)
@@ -149,7 +164,7 @@ final class SourceConfiguration extends AbstractConfig {
             builder = builder.withAuthCredentials(
                     getString(USER_NAME), getPassword(PASSWORD).value());
         }
-        return builder.build();
+        return builder;
     }
 
     private static SSLContext createSslContext(Path certificateFile) {

@@ -10,6 +10,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The records of one table. Its offset is one {@link StreamPosition}: the worker commits the offsets of different source partitions
  * independently, so with one for each range a restart could repeat a truncation without the changes after it.
  *
- * <p>The worker commits an offset only with a record, so a table without one first sends an empty record with its start position. A restart would
- * resolve {@code latest} to a later position, so such a table delivers nothing until that offset is committed.
+ * <p>A restart would resolve {@code latest} to a later position, and the worker commits an offset only with a record. So a table without an offset
+ * that starts there first sends a {@link StartRecord}, and delivers nothing until its offset is committed.
  */
 final class TableSource {
     private static final String POSITION_KEY = "position";
@@ -31,8 +34,10 @@ final class TableSource {
     private final SourceConfiguration configuration;
     private final OffsetStorageReader storedOffsets;
     private final Map<String, String> sourcePartition;
+    private final String tableName;
     private final String topic;
-    private @Nullable SourceRecord startRecord;
+    private @Nullable StartRecord startRecord;
+    private boolean isStartRecordPolled;
     private long nextOffsetCheckNanos = System.nanoTime();
 
     /** Null while the table waits for the commit of its start position. */
@@ -54,20 +59,16 @@ final class TableSource {
                 configuration.getColumnNames());
         this.storedOffsets = storedOffsets;
         this.configuration = configuration;
+        this.tableName = tableName;
         sourcePartition = createSourcePartition(tableName);
         topic = configuration.getTopic(tableName);
-        if (!tryStartAtStoredOffset()) {
-            StreamPosition position =
-                    configuration.startsAtEarliest() ? stream.readEarliestPosition() : stream.readLatestPosition();
-            startRecord = new SourceRecord(
-                    sourcePartition,
-                    Map.of(POSITION_KEY, position.formatText()),
-                    configuration.getStartTopic(),
-                    null,
-                    null);
-            if (configuration.startsAtEarliest()) {
-                startConsumer(position);
-            }
+        if (tryStartAtStoredOffset()) {
+            return;
+        }
+        if (configuration.startsAtEarliest()) {
+            startConsumer(stream.readEarliestPosition());
+        } else {
+            startRecord = createStartRecord(stream.readLatestPosition());
         }
     }
 
@@ -76,9 +77,13 @@ final class TableSource {
     }
 
     void pollRecords(Duration timeout, List<SourceRecord> records) throws InterruptedException {
-        if (startRecord != null) {
+        if (startRecord != null && !isStartRecordPolled) {
             records.add(startRecord);
-            startRecord = null;
+            isStartRecordPolled = true;
+        } else if (startRecord != null && !startRecord.wasOffsetRead()) {
+            throw new ConnectException("A transformation or errors.tolerance has dropped the start record of "
+                    + tableName + ", so a restart at latest would skip changes. Exempt the topic "
+                    + configuration.getStartTopic() + " from that transformation with a TopicNameMatches predicate");
         } else if (consumer != null) {
             pollChanges(consumer, timeout, records);
         } else if (System.nanoTime() - nextOffsetCheckNanos >= 0) {
@@ -87,6 +92,30 @@ final class TableSource {
         } else {
             TimeUnit.NANOSECONDS.sleep(timeout.toNanos());
         }
+    }
+
+    /** The record has no value unless it must pass transformations, which expect the fields of a change. A compacted topic needs its key. */
+    private StartRecord createStartRecord(StreamPosition position) {
+        Map<String, String> offset = Map.of(POSITION_KEY, position.formatText());
+        if (!configuration.hasTransformations()) {
+            return new StartRecord(new SourceRecord(
+                    sourcePartition,
+                    offset,
+                    configuration.getStartTopic(),
+                    Schema.STRING_SCHEMA,
+                    tableName,
+                    null,
+                    null));
+        }
+        var converter = new RecordConverter(stream.readLayout());
+        return new StartRecord(new SourceRecord(
+                sourcePartition,
+                offset,
+                configuration.getStartTopic(),
+                converter.getKeySchema(),
+                new Struct(converter.getKeySchema()),
+                converter.getValueSchema(),
+                converter.createStartValue()));
     }
 
     private boolean tryStartAtStoredOffset() {

@@ -22,12 +22,15 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the packaged plugin in a real worker, between a node that requires credentials and a real broker. */
 class ConnectorIT {
     private static final String ADDRESS_PREFIX =
             "127.201." + ProcessHandle.current().pid() % 256;
     private static final String HOST = ADDRESS_PREFIX + ".1";
+    private static final String TRANSFORMS = "org.apache.kafka.connect.transforms.";
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final ObjectMapper json = new ObjectMapper();
@@ -144,6 +147,96 @@ class ConnectorIT {
             }
         } finally {
             runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"earliest", "latest"})
+    void transformationsOfChangesRouteOnlyChangesToTheirTopic(String start) throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            startWithEmptyTable(kafka);
+            createConnector(
+                    kafka,
+                    Map.ofEntries(
+                            Map.entry("rangeview.start", start),
+                            Map.entry("transforms", "header,unwrap,drop,rekey,route"),
+                            Map.entry("transforms.header.type", TRANSFORMS + "HeaderFrom$Value"),
+                            Map.entry("transforms.header.fields", "operation"),
+                            Map.entry("transforms.header.headers", "operation"),
+                            Map.entry("transforms.header.operation", "copy"),
+                            Map.entry("transforms.unwrap.type", TRANSFORMS + "ExtractField$Value"),
+                            Map.entry("transforms.unwrap.field", "new"),
+                            Map.entry("transforms.drop.type", TRANSFORMS + "Filter"),
+                            Map.entry("transforms.drop.predicate", "tombstone"),
+                            Map.entry("transforms.rekey.type", TRANSFORMS + "ValueToKey"),
+                            Map.entry("transforms.rekey.fields", "status"),
+                            Map.entry("transforms.route.type", TRANSFORMS + "RegexRouter"),
+                            Map.entry("transforms.route.regex", ".*"),
+                            Map.entry("transforms.route.replacement", "routed"),
+                            Map.entry("predicates", "tombstone"),
+                            Map.entry("predicates.tombstone.type", TRANSFORMS + "predicates.RecordIsTombstone")));
+            try (var consumer = openConsumer(kafka, "routed")) {
+                List<String> keys = new ArrayList<>();
+                long startNanos = System.nanoTime();
+                while (keys.isEmpty() && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+                    assertThat(readTaskFailure(kafka)).isEmpty();
+                    executeCql("INSERT INTO k.t (id, status) VALUES (now(), 'new')");
+                    consumer.poll(Duration.ofSeconds(1)).forEach(record -> keys.add(record.key()));
+                }
+
+                assertThat(keys).containsOnly("{\"status\":\"new\"}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
+    void aDroppedStartRecordFailsTheTask() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            startWithEmptyTable(kafka);
+            createConnector(
+                    kafka,
+                    Map.of(
+                            "rangeview.start",
+                            "latest",
+                            "transforms",
+                            "drop",
+                            "transforms.drop.type",
+                            TRANSFORMS + "Filter"));
+            String failure = "";
+            for (long startNanos = System.nanoTime();
+                    failure.isEmpty() && System.nanoTime() - startNanos < TIMEOUT.toNanos();
+                    Thread.sleep(200)) {
+                failure = readTaskFailure(kafka);
+            }
+
+            assertThat(failure).contains("dropped the start record of k.t", "rangeview.start-positions");
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    private void startWithEmptyTable(KafkaProcesses kafka) throws Exception {
+        kafka.startBroker();
+        kafka.startWorker(true);
+        startCluster();
+        executeCql("""
+                CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                CREATE TABLE k.t (id timeuuid PRIMARY KEY, status text) WITH cdc = true;
+                CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                GRANT SELECT ON KEYSPACE k TO reader;""");
+    }
+
+    /** Returns the stack trace of the task, or an empty string unless it has failed. */
+    private String readTaskFailure(KafkaProcesses kafka) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/status"))
+                .build();
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            String status =
+                    client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+            return json.readTree(status).at("/tasks/0/trace").asText();
         }
     }
 

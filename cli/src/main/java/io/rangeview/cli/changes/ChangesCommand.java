@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.CqlConnectionArguments;
+import io.rangeview.cli.command.CqlSessionFactory;
 import io.rangeview.cli.command.QualifiedName;
 import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.client.stream.Change;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -86,8 +86,8 @@ public final class ChangesCommand extends BaseCommand {
         checkOptionRange("--retry-timeout", timeoutSeconds, 0, Integer.MAX_VALUE);
         CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
         StreamPosition position = cursorFile == null ? null : cursorFile.loadPosition();
-        Supplier<CqlSession> sessionFactory = connection.createSessionFactory(REQUEST_TIMEOUT);
-        try (CqlSession session = sessionFactory.get()) {
+        CqlSessionFactory sessionFactory = connection.createSessionFactory(REQUEST_TIMEOUT);
+        try (CqlSession session = sessionFactory.openSession()) {
             ChangeStream stream = new ChangeStream(
                     session,
                     tableName.keyspace(),
@@ -98,7 +98,8 @@ public final class ChangesCommand extends BaseCommand {
             }
             Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting, "changes-shutdown"));
             printChanges(
-                    stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds), sessionFactory), cursorFile);
+                    stream.createConsumer(position, Duration.ofSeconds(timeoutSeconds), sessionFactory.opener()),
+                    cursorFile);
         } finally {
             completion.countDown();
         }

@@ -18,8 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,21 +65,21 @@ public class ConnectionArguments extends LoginArguments {
     final CqlSession openCqlSession(Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified)
             throws IOException {
         return createSessionFactory(requestTimeout, isTlsDisabled, isAddressUnverified)
-                .get();
+                .openSession();
     }
 
     /** All sessions of the result have the credentials that this call reads. */
-    final Supplier<CqlSession> createSessionFactory(
+    final CqlSessionFactory createSessionFactory(
             Duration requestTimeout, boolean isTlsDisabled, boolean isAddressUnverified) throws IOException {
         InetSocketAddress unresolved = findAddress(LocalNode::cqlPort, NodeConfiguration.DEFAULT_CQL_PORT);
         InetSocketAddress address = resolveAddress(unresolved.getHostString(), unresolved.getPort());
         ClientCredentials credentials = isTlsDisabled ? null : readCredentials();
         String plainUserName = isTlsDisabled ? userName : null;
         String plainPassword = plainUserName == null ? "" : readPassword();
-        Function<Boolean, CqlSession> factory = usesOtherSites -> {
+        BiFunction<InetSocketAddress, Boolean, CqlSession> factory = (contactPoint, usesOtherSites) -> {
             // For this application name the server sends the cause of a refusal in a form that the driver keeps.
             CqlSessionBuilder builder = CqlSessions.createBuilder(
-                    List.of(address),
+                    List.of(contactPoint),
                     credentials,
                     !isAddressUnverified,
                     usesOtherSites,
@@ -88,16 +87,16 @@ public class ConnectionArguments extends LoginArguments {
                     CqlServer.SHELL_APPLICATION_NAME);
             return buildSession(
                     plainUserName == null ? builder : builder.withAuthCredentials(plainUserName, plainPassword),
-                    address);
+                    contactPoint);
         };
-        return () -> {
-            CqlSession localSession = factory.apply(false);
+        return new CqlSessionFactory(address, contactPoint -> {
+            CqlSession localSession = factory.apply(contactPoint, false);
             if (!CqlSessions.canUseOtherSites(localSession)) {
                 return localSession;
             }
             localSession.close();
-            return factory.apply(true);
-        };
+            return factory.apply(contactPoint, true);
+        });
     }
 
     private static CqlSession buildSession(CqlSessionBuilder builder, InetSocketAddress address) {

@@ -3,7 +3,6 @@ package io.rangeview.cli.command;
 import com.datastax.oss.driver.api.core.CqlSession;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The connection options of the commands that use only CQL, and so also work against Cassandra. */
@@ -20,10 +19,10 @@ public final class CqlConnectionArguments extends ConnectionArguments {
     boolean isAddressUnverified;
 
     public CqlSession openCqlSession(Duration requestTimeout) throws IOException {
-        return createSessionFactory(requestTimeout).get();
+        return createSessionFactory(requestTimeout).openSession();
     }
 
-    public Supplier<CqlSession> createSessionFactory(Duration requestTimeout) throws IOException {
+    public CqlSessionFactory createSessionFactory(Duration requestTimeout) throws IOException {
         if (isTlsDisabled && (userName == null || trustedCertificateFile != null)) {
             throw createUsageError("--no-tls needs --username, and excludes --trusted-certificate");
         }

@@ -7,11 +7,12 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The change stream of one table. Thread-safe. */
@@ -43,6 +44,11 @@ public final class ChangeStream {
         return readStartPosition("latest");
     }
 
+    /** Returns the columns that a change has now. */
+    public ChangeLayout readLayout() {
+        return new ChangeLayout(session.execute(createStatement("latest")).getColumnDefinitions());
+    }
+
     /** @param retryTimeout how long the reads of one range may fail before {@link ChangeConsumer#pollChanges} throws */
     public ChangeConsumer createConsumer(StreamPosition position, Duration retryTimeout) {
         return new ChangeConsumer(this::readPage, () -> {}, position, retryTimeout);
@@ -52,11 +58,11 @@ public final class ChangeStream {
      * As {@link #createConsumer(StreamPosition, Duration)}. The driver reports a refused reconnection like an outage. So while no node is available, this consumer opens
      * another session every few seconds, and {@link ChangeConsumer#pollChanges} throws its failure if that {@linkplain ConnectionFailures#isPermanent is permanent}.
      *
-     * @param sessionFactory uses the credentials of this stream's session
+     * @param sessionFactory connects to the given node with the credentials of this stream's session
      */
     public ChangeConsumer createConsumer(
-            StreamPosition position, Duration retryTimeout, Supplier<CqlSession> sessionFactory) {
-        return new ChangeConsumer(this::readPage, () -> sessionFactory.get().close(), position, retryTimeout);
+            StreamPosition position, Duration retryTimeout, Function<InetSocketAddress, CqlSession> sessionFactory) {
+        return new ChangeConsumer(this::readPage, new LoginCheck(session, sessionFactory), position, retryTimeout);
     }
 
     private CompletionStage<AsyncResultSet> readPage(String cursor) {

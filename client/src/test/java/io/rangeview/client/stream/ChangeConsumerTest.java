@@ -4,19 +4,25 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.NoNodeAvailableException;
 import com.datastax.oss.driver.api.core.auth.AuthenticationException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.metadata.Metadata;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.internal.core.cql.EmptyColumnDefinitions;
 import com.datastax.oss.driver.internal.core.metadata.DefaultEndPoint;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 final class ChangeConsumerTest {
@@ -45,6 +51,27 @@ final class ChangeConsumerTest {
         ChangeConsumer consumer = createDisconnectedConsumer(refusal);
 
         assertThatThrownBy(() -> consumer.pollChanges(Duration.ofMinutes(1))).isSameAs(refusal);
+    }
+
+    @Test
+    void theLoginIsCheckedOnEveryNodeInTurn() {
+        List<InetSocketAddress> addresses = List.of(
+                InetSocketAddress.createUnresolved("lost", 9042), InetSocketAddress.createUnresolved("live", 9042));
+        Map<UUID, Node> nodes = addresses.stream()
+                .collect(Collectors.toMap(
+                        address -> UUID.randomUUID(),
+                        address -> createFake(Node.class, (proxy, method, arguments) -> new DefaultEndPoint(address))));
+        Metadata metadata = createFake(Metadata.class, (proxy, method, arguments) -> nodes);
+        List<InetSocketAddress> checkedAddresses = new ArrayList<>();
+        var check = new LoginCheck(createFake(CqlSession.class, (proxy, method, arguments) -> metadata), address -> {
+            checkedAddresses.add(address);
+            return createFake(CqlSession.class, (proxy, method, arguments) -> null);
+        });
+
+        check.run();
+        check.run();
+
+        assertThat(checkedAddresses).containsExactlyInAnyOrderElementsOf(addresses);
     }
 
     @Test
