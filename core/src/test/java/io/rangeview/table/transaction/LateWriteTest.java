@@ -23,6 +23,7 @@ import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.Refuse;
+import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
 import io.rangeview.schema.Values;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -231,8 +232,8 @@ final class LateWriteTest {
         ranges.deliverAll(isRequest(Prepare.class));
         ranges.startTransaction(setDepot(0, first, "first"), setDepot(1, first, "first"));
         ranges.deliverAll(isOfAttempt(2).and(isRequest(Prepare.class)));
-        ranges.deliverAll(
-                isRequest(Decide.class).and(isOfAttempt(2)).negate().or(_ -> !firstBatchState.equals("undecided")));
+        ranges.deliverAll(isRequest(ReserveRank.class).negate());
+        ranges.deliverAll(isRequest(ReserveRank.class).or(_ -> !firstBatchState.equals("undecided")));
         ranges.startTransaction(setDepot(1, second, "second"), setDepot(2, second, "second"));
         ranges.deliverAll(isOfAttempt(3));
         if (firstBatchState.equals("evicted")) {
