@@ -22,7 +22,7 @@ public final class FileErrors {
      */
     public static StorageException translateReadFailure(
             String message, IOException failure, @Nullable Path file, @Nullable Path storeDirectory) {
-        if (String.valueOf(failure.getMessage()).contains(EIO_MESSAGE)) {
+        if (isEio(failure)) {
             return new CorruptionException(message, failure)
                     .confineToStore(storeDirectory)
                     .markAsReadError(file);
@@ -38,6 +38,10 @@ public final class FileErrors {
         return failure instanceof NoSuchFileException
                 ? new CorruptionException(message, failure).confineToStore(storeDirectory)
                 : new StorageException(message, failure);
+    }
+
+    public static boolean isEio(IOException failure) {
+        return String.valueOf(failure.getMessage()).contains(EIO_MESSAGE);
     }
 
     /** Returns whether {@code failure} is ENOSPC or EDQUOT, which Java reports only through the text of strerror. */

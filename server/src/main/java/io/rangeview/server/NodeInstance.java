@@ -48,6 +48,7 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -159,12 +160,23 @@ final class NodeInstance {
         }
     }
 
-    /** Unreadable metadata counts as another member, because only that could replace it. */
+    /** Returns true only on evidence: the metadata or, if that is unreadable, the record in the cluster directory. */
     private boolean hasOtherMember() {
         try {
             return readMemberPosition(ShardRuntime.NO_NODE).memberCount() > 1;
         } catch (CorruptionException _) {
-            return true;
+            return hasRecordedPeers();
+        }
+    }
+
+    private boolean hasRecordedPeers() {
+        try {
+            return new PeerRecord(
+                            configuration.clusterDirectory(),
+                            directory.readIdentity().nodeId())
+                    .hasPeers();
+        } catch (CorruptionException | ConfigurationException | UncheckedIOException _) {
+            return false;
         }
     }
 

@@ -5,6 +5,7 @@ import io.rangeview.codec.FeatureVersions;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.ReadErrorCheck;
 import io.rangeview.server.directory.StartReserve;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.RangeBounds;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +60,30 @@ public final class NodeSupervisor {
     public int runNode() {
         try {
             ClusterIdentity identity = new ClusterDirectory(configuration.clusterDirectory()).readIdentity();
-            try (DataDirectory directory = DataDirectory.lockDirectory(configuration.dataDirectory())) {
+            try (DataDirectory directory = lockDirectory()) {
                 return reportStop(runInstances(identity, directory));
             }
         } catch (RuntimeException | Error failure) {
-            return reportStop(StopReason.classifyFailure(failure));
+            return reportStop(
+                    failure instanceof CancellationException && externalStop.isDone()
+                            ? externalStop.join()
+                            : StopReason.classifyFailure(failure));
+        }
+    }
+
+    /** Waits after a read error. Throws {@link CancellationException} if the node is stopped meanwhile. */
+    private DataDirectory lockDirectory() {
+        Path path = configuration.dataDirectory();
+        while (true) {
+            try {
+                return DataDirectory.lockDirectory(path);
+            } catch (CorruptionException error) {
+                if (!error.isReadError()) {
+                    throw error;
+                }
+                LOGGER.error("This node checks a read error before it starts: {}", error.getMessage());
+                new ReadErrorCheck(path, () -> false, externalStop::isDone).waitUntilReadable(error);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.rangeview.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,22 @@ class LostLogTest {
         Files.createDirectory(segment.getParent());
 
         assertStartIsRefused("has no segment");
+    }
+
+    /** The stop has flushed all entries of the damaged frame. */
+    @Test
+    @ExpectedFailure(message = "[data that was set aside]")
+    void servesDespiteDamageInAnAppliedFrame() throws IOException, InterruptedException {
+        byte[] content = Files.readAllBytes(segment);
+        content[200] ^= 1;
+        Files.write(segment, content);
+        Path setAsideDirectory = cluster.getDataDirectory(1).resolve("set-aside-1");
+
+        cluster.startNode(1);
+        cluster.waitUntil(() -> Files.exists(setAsideDirectory)
+                || cluster.getClient(1).describeNode().serving());
+
+        assertThat(setAsideDirectory).as("data that was set aside").doesNotExist();
     }
 
     private void assertStartIsRefused(String expectedReason) throws InterruptedException {

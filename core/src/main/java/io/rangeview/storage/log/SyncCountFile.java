@@ -2,6 +2,7 @@ package io.rangeview.storage.log;
 
 import io.rangeview.codec.Checksums;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.FileErrors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,6 +60,9 @@ final class SyncCountFile implements Closeable {
         ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
         try (LogFile storedFile = directory.openFile(NAME)) {
             storedFile.read(0, content.array(), (int) Math.min(FILE_BYTES, storedFile.getSize()));
+        } catch (IOException exception) {
+            throw FileErrors.translateReadFailure(
+                    "the log's file " + NAME + " is unreadable: " + exception, exception, null, null);
         }
         boolean isValid = content.getInt(Long.BYTES) == Checksums.computeCrc32c(content.array(), 0, Long.BYTES);
         return isValid ? content.getLong(0) : 0;

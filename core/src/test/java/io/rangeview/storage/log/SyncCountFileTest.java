@@ -7,6 +7,7 @@ import io.rangeview.simulation.SimulatedLogDirectory;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,25 @@ final class SyncCountFileTest {
         directory.openFile("sync-count").write(0, new byte[] {1}, 1);
 
         assertThat(openLog().getNodeValues()).containsEntry(KEY, 7L);
+    }
+
+    @Test
+    void reportsEioAsAReadError() throws IOException {
+        syncValue(openLog(), 7);
+        LogFile unreadableFile = (LogFile)
+                Proxy.newProxyInstance(LogFile.class.getClassLoader(), new Class<?>[] {LogFile.class}, (_, _, _) -> {
+                    throw new IOException("Input/output error");
+                });
+        LogDirectory failingDirectory = (LogDirectory) Proxy.newProxyInstance(
+                LogDirectory.class.getClassLoader(),
+                new Class<?>[] {LogDirectory.class},
+                (_, method, arguments) ->
+                        method.getName().equals("openFile") ? unreadableFile : method.invoke(directory, arguments));
+
+        assertThatThrownBy(() -> new SyncCountFile(failingDirectory).checkSyncCount(0))
+                .isInstanceOfSatisfying(
+                        CorruptionException.class,
+                        error -> assertThat(error.isReadError()).isTrue());
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Directories;
 import io.rangeview.storage.DurableFiles;
+import io.rangeview.storage.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -183,11 +184,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the stored identity, of whichever cluster and format version. */
     public NodeIdentity readIdentity() {
-        try {
-            return NodeIdentity.fromBytes(Files.readAllBytes(path.resolve(IDENTITY_FILE)));
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + path.resolve(IDENTITY_FILE) + ": " + exception, exception);
-        }
+        return NodeIdentity.fromBytes(readFile(path.resolve(IDENTITY_FILE)));
     }
 
     /**
@@ -200,13 +197,13 @@ public final class DataDirectory implements AutoCloseable {
     public NodeIdentity loadIdentity(UUID clusterId) {
         try {
             if (hasEntry(UNTRUSTED_FILE)) {
-                throw new CorruptionException(new String(Files.readAllBytes(path.resolve(UNTRUSTED_FILE)), UTF_8));
+                throw new CorruptionException(new String(readFile(path.resolve(UNTRUSTED_FILE)), UTF_8));
             }
             if (isEmpty()) {
                 return createIdentity(clusterId, false);
             }
             checkEntryExists(IDENTITY_FILE);
-            byte[] storedBytes = Files.readAllBytes(path.resolve(IDENTITY_FILE));
+            byte[] storedBytes = readFile(path.resolve(IDENTITY_FILE));
             NodeIdentity identity = NodeIdentity.fromBytes(storedBytes);
             if (!identity.clusterId().equals(clusterId)) {
                 throw new ConfigurationException("data directory " + path + " belongs to cluster "
@@ -335,6 +332,18 @@ public final class DataDirectory implements AutoCloseable {
             DurableFiles.writeFile(path.resolve(name), content);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + path.resolve(name) + ": " + exception, exception);
+        }
+    }
+
+    /** @throws CorruptionException that {@linkplain CorruptionException#isReadError is a read error} after EIO */
+    static byte[] readFile(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException exception) {
+            String message = "cannot read " + file + ": " + exception;
+            throw FileErrors.isEio(exception)
+                    ? FileErrors.translateReadFailure(message, exception, file, null)
+                    : new UncheckedIOException(message, exception);
         }
     }
 

@@ -7,7 +7,6 @@ import io.rangeview.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -15,11 +14,13 @@ import java.nio.file.Path;
  * may change that format. The mark outlasts the node's identity, because it describes the cluster. Thread-safe.
  */
 public final class FeatureVersionFile {
+    static final String NAME = "feature-version";
+
     private final Path path;
     private int version;
 
     public FeatureVersionFile(Path dataDirectory) {
-        this.path = dataDirectory.resolve("feature-version");
+        this.path = dataDirectory.resolve(NAME);
         this.version = readVersion(path);
     }
 
@@ -45,13 +46,9 @@ public final class FeatureVersionFile {
 
     /** Returns 0 for a missing or damaged file, which the node writes again from its metadata. */
     private static int readVersion(Path path) {
-        try {
-            String text = DataDirectory.isPresent(path)
-                    ? Files.readString(path, StandardCharsets.ISO_8859_1).strip()
-                    : "";
-            return text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + path + ": " + exception, exception);
-        }
+        String text = DataDirectory.isPresent(path)
+                ? new String(DataDirectory.readFile(path), StandardCharsets.ISO_8859_1).strip()
+                : "";
+        return text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
     }
 }

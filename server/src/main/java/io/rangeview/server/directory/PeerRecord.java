@@ -56,6 +56,10 @@ public final class PeerRecord {
                                 metadata.findMember(peerId) == null && metadata.findRemovedNode(peerId) == null);
     }
 
+    public boolean hasPeers() {
+        return !peerIds.isEmpty();
+    }
+
     /** Call this only with current {@code metadata}. It blocks on the disk. A read-only cluster directory causes only a warning. */
     public void recordMembers(ClusterMetadata metadata) {
         List<Long> currentIds = metadata.members().stream()

@@ -79,7 +79,13 @@ public final class ReadErrorCheck {
      * member, because its salvage decides what is given up.
      */
     public boolean confirmDamage(CorruptionException error) {
-        return awaitBadSector(error, error.getStoreDirectory() != null || hasOtherMember.getAsBoolean());
+        return awaitBadSector(error, () -> error.getStoreDirectory() != null || hasOtherMember.getAsBoolean());
+    }
+
+    /** Returns after at least one retry interval, once the file of {@code error} is readable. */
+    public void waitUntilReadable(CorruptionException error) {
+        waitBeforeRetry();
+        var _ = awaitBadSector(error, () -> false);
     }
 
     /** Repeats {@code salvage} until it meets no read error in {@code storeDirectory}, or may skip those. */
@@ -92,7 +98,7 @@ public final class ReadErrorCheck {
                     throw error;
                 }
                 LOGGER.warn("A salvage starts again after a read error: {}", error.getMessage());
-                if (awaitBadSector(error, hasOtherMember.getAsBoolean())) {
+                if (awaitBadSector(error, hasOtherMember)) {
                     return salvage.copyStore(true);
                 }
                 waitBeforeRetry();
@@ -101,7 +107,7 @@ public final class ReadErrorCheck {
     }
 
     /** Returns false once each byte is readable. Without {@code acceptsBadSector} it returns nothing else. */
-    private boolean awaitBadSector(CorruptionException error, boolean acceptsBadSector) {
+    private boolean awaitBadSector(CorruptionException error, BooleanSupplier acceptsBadSector) {
         Path directory = Objects.requireNonNullElse(error.getStoreDirectory(), dataDirectory.resolve("log"));
         Path unreadableFile = error.getUnreadableFile();
         for (Path file : unreadableFile == null ? RangeDirectories.listEntries(directory) : List.of(unreadableFile)) {
@@ -112,7 +118,7 @@ public final class ReadErrorCheck {
         return false;
     }
 
-    private boolean awaitBadSector(Path file, boolean acceptsBadSector) {
+    private boolean awaitBadSector(Path file, BooleanSupplier acceptsBadSector) {
         long offset = 0;
         long failureCount = 0;
         int isolatedFailureCount = 0;
@@ -128,23 +134,31 @@ public final class ReadErrorCheck {
             } catch (NoSuchFileException _) {
                 return false;
             } catch (IOException failure) {
-                if (!String.valueOf(failure.getMessage()).contains(FileErrors.EIO_MESSAGE)) {
+                if (!FileErrors.isEio(failure)) {
                     throw new UncheckedIOException("cannot read " + file + ": " + failure, failure);
                 }
                 isolatedFailureCount = isDirectoryUsable(file) ? isolatedFailureCount + 1 : 0;
-                if (acceptsBadSector && isolatedFailureCount >= ATTEMPT_COUNT) {
+                // A node that sets its data aside keeps its feature version file, so that would not end the error.
+                if (isolatedFailureCount >= ATTEMPT_COUNT
+                        && !file.endsWith(FeatureVersionFile.NAME)
+                        && acceptsBadSector.getAsBoolean()) {
                     return true;
                 }
                 if (failureCount++ % ATTEMPTS_PER_WARNING == 0) {
-                    LOGGER.warn(
-                            "Waiting until {} is readable at offset {}. If it has a bad sector, replace it with a copy from"
-                                    + " 'dd bs=4096 conv=noerror,sync', truncated to its size",
-                            file,
-                            offset);
+                    LOGGER.warn("Waiting until {} is readable at offset {}. {}", file, offset, describeRemedy(file));
                 }
                 waitBeforeRetry();
             }
         }
+    }
+
+    /** Only table and blob files confine a zeroed block to its rows. In a log segment or manifest, it makes the node set all data aside. */
+    static String describeRemedy(Path file) {
+        String name = String.valueOf(file.getFileName());
+        String remedy = name.endsWith(".sst") || name.endsWith(".blob")
+                ? "To accept the loss of the rows in a bad sector"
+                : "Do not replace it with a copy that lacks a block, which can cost all rows of this node. If it has a bad sector";
+        return remedy + ", follow 'An empty, old or damaged disk' in docs/operations.md";
     }
 
     /** A full disk prevents the probe, but is no sign that the device has failed. */

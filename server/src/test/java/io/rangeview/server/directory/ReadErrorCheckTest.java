@@ -61,6 +61,23 @@ final class ReadErrorCheckTest {
     }
 
     @Test
+    void aBadSectorInTheFeatureVersionSetsNoDataAside() {
+        readErrorSeconds = Integer.MAX_VALUE;
+        CorruptionException error =
+                createReadError().confineToStore(null).markAsReadError(Path.of("data/feature-version"));
+
+        assertThatThrownBy(() -> check.confirmDamage(error)).isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void offersToGiveUpABlockOnlyInTableAndBlobFiles() {
+        assertThat(List.of("base/000012.sst", "base/cells-1.blob"))
+                .allMatch(name -> ReadErrorCheck.describeRemedy(Path.of(name)).startsWith("To accept the loss"));
+        assertThat(List.of("log/000000000001.segment", "base/MANIFEST-000005", "metadata", "identity"))
+                .allMatch(name -> ReadErrorCheck.describeRemedy(Path.of(name)).startsWith("Do not replace it"));
+    }
+
+    @Test
     void aSalvageSkipsNothingForATransientError() {
         readErrorSeconds = 5;
 

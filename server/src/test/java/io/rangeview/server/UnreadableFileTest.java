@@ -1,0 +1,67 @@
+package io.rangeview.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@EnabledOnOs(OS.LINUX)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UnreadableFileTest {
+    /** A read at offset 0 fails with EIO, because that address is not mapped. */
+    private static final Path UNREADABLE_FILE = Path.of("/proc/self/mem");
+
+    @TempDir
+    Path root;
+
+    /** An error counts as a bad sector after 10 s. */
+    @ParameterizedTest
+    @CsvSource({"metadata, 13", "identity, 2", "feature-version, 2"})
+    void aSoleNodeWaitsUntilTheFileIsReadable(String fileName, int errorSeconds)
+            throws IOException, InterruptedException {
+        try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
+            cluster.stopNode(1);
+            Path file = cluster.getDataDirectory(1).resolve(fileName);
+            Path originalFile = makeUnreadable(file);
+
+            cluster.startNode(1);
+            Thread.sleep(Duration.ofSeconds(errorSeconds));
+
+            assertThat(cluster.getDataDirectory(1)).isDirectoryNotContaining("glob:**/set-aside-*");
+            Files.move(originalFile, file, StandardCopyOption.ATOMIC_MOVE);
+            cluster.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void aNodeWithPeersReplacesUnreadableMetadata() throws IOException, InterruptedException {
+        try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 3, Map.of())) {
+            cluster.stopNode(3);
+            makeUnreadable(cluster.getDataDirectory(3).resolve("metadata"));
+
+            cluster.startNode(3);
+            Path reasonFile = cluster.getDataDirectory(3).resolve("set-aside-1/untrusted");
+            cluster.waitUntil(() -> Files.exists(reasonFile));
+
+            assertThat(reasonFile).content().contains("Input/output error");
+        }
+    }
+
+    /** Returns the new path of the original file. */
+    private Path makeUnreadable(Path file) throws IOException {
+        Path originalFile = Files.move(file, root.resolve("original"));
+        Files.createSymbolicLink(file, UNREADABLE_FILE);
+        return originalFile;
+    }
+}
