@@ -39,6 +39,9 @@ final class SimulatedCluster {
     private final IntFunction<VersionSupport> versionSupports;
 
     /** Starts the nodes and waits until they are stable. */
+    private List<InetSocketAddress> seeds =
+            IntStream.range(0, 3).mapToObj(SimulatedNetwork::getAddress).toList();
+
     SimulatedCluster(long seed, int nodeCount) {
         this(seed, nodeCount, _ -> VersionSupport.DEFAULT);
     }
@@ -60,6 +63,10 @@ final class SimulatedCluster {
     SimulatedMember addNode() {
         nodes.add(startProcess(nodes.size(), new SimulatedDisk(simulator), new TreeMap<>()));
         return nodes.getLast();
+    }
+
+    void setSeeds(List<InetSocketAddress> seeds) {
+        this.seeds = seeds;
     }
 
     void killNode(int index) {
@@ -200,8 +207,6 @@ final class SimulatedCluster {
         String host = address.getAddress().getHostAddress();
         NodeInfo self = new NodeInfo(
                 disk.getNodeId(), "rack-" + index % 3, "machine-" + index, host, address.getPort(), 9042, 7180);
-        List<InetSocketAddress> seeds =
-                IntStream.range(0, 3).mapToObj(SimulatedNetwork::getAddress).toList();
         MetadataOptions options = MetadataOptions.createDefault(
                         identity, self, disk.getNodeId() == founderId, () -> seeds)
                 .withNodeDownTimeout(NODE_DOWN_TIMEOUT)

@@ -153,6 +153,12 @@ final class MemberDiskEvidence implements DiskEvidence {
         transport.getReachablePeers().stream()
                 .filter(raftHost::isDiskCheckedBy)
                 .forEach(peerId -> awaitedSeeds.remove(transport.findPeerAddress(peerId)));
+        if (members.stream()
+                .map(Member::getId)
+                .anyMatch(nodeId -> nodeId != runtime.nodeId() && raftHost.isDiskCheckedBy(nodeId))) {
+            // A name without a DNS record may never get one. Only a node without another member's check depends on it.
+            awaitedSeeds.removeIf(InetSocketAddress::isUnresolved);
+        }
         return runtime.getNowNanos() - startNanos >= PEER_CONNECTION_NANOS
                 && awaitedSeeds.isEmpty()
                 && members.stream().map(Member::getId).allMatch(this::hasCheckedDisk);
