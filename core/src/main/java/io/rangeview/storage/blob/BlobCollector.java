@@ -43,6 +43,9 @@ final class BlobCollector {
     private long countedRangeDeletionCount;
     private boolean hasMovedInlineValues;
 
+    /** Whether the previous round lacked the space for some candidates, so that its garbage limit still applies. */
+    private boolean hasPostponedFiles;
+
     BlobCollector(
             RocksStore database,
             BlobFiles files,
@@ -114,7 +117,7 @@ final class BlobCollector {
                 && (files.getGroups().findRangeHandler() != null || schedule.isInReclaimPeriod(System.nanoTime()));
         countedRangeDeletionCount = initialRangeDeletionCount;
         var context = new CollectionPolicy.Context(
-                duplicateBytes, targetFileBytes, files.getGroups().getGroupCount(), hasLostRange);
+                duplicateBytes, targetFileBytes, files.getGroups().getGroupCount(), hasLostRange || hasPostponedFiles);
         selectFilesThatFit(policy.selectFiles(liveUsages, context), count);
         countedFiles.stream().filter(file -> !count.hasReferences(file)).forEach(this::selectFile);
 
@@ -141,7 +144,8 @@ final class BlobCollector {
             }
         }
         plannedRelocatedBytes = relocator.getRelocatedBytes() + copiedBytes;
-        if (selectedFiles.size() < candidates.size()) {
+        hasPostponedFiles = selectedFiles.size() < candidates.size();
+        if (hasPostponedFiles) {
             schedule.recordChanges(0, false);
         }
     }

@@ -37,7 +37,7 @@ final class CollectionPolicy {
     /**
      * @param duplicateBytes what the sharing of live records saves
      * @param groupCount the number of {@link FileGroups} besides the common one
-     * @param hasLostRange whether a range was deleted since the previous selection
+     * @param hasLostRange whether a range was deleted since the previous selection, or files of that selection were postponed
      */
     record Context(long duplicateBytes, long targetFileBytes, int groupCount, boolean hasLostRange) {}
 

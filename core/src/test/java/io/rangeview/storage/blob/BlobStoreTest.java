@@ -154,6 +154,25 @@ final class BlobStoreTest {
     }
 
     @Test
+    void freesASmallRangeInSeveralRoundsOnAFullDisk() throws IOException, InterruptedException {
+        collector = store.createCollector(_ -> {}, () -> store.computeCompactionReserveBytes(0));
+        writeCellsInFourFiles();
+        store.refreshStatistics();
+        store.writeDurably(
+                sink -> sink.deleteRange(Family.LARGE_CELLS, encodeKey(0), encodeKey(48)), _ -> {}, () -> {});
+        expectedCells.headMap(48).clear();
+
+        for (int round = 0; round < 4; round++) {
+            collector.collectGarbage();
+            // The next count of these cells is due after 80 ms.
+            Thread.sleep(100);
+        }
+
+        assertThat(measureBlobBytes()).isEqualTo(LIVE_BYTES / CELL_COUNT * (CELL_COUNT - 48));
+        assertCells(store, expectedCells);
+    }
+
+    @Test
     void reportsAMissingDirectoryAsDamageOfItsStore() {
         IoUtil.delete(directory.toFile(), false);
 
