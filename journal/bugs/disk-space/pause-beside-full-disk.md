@@ -1,11 +1,19 @@
-# A pause beside a full disk stops all writes
+# A pause beside a full disk stopped all writes
 
 **Found by** an independent model tester (disks).
 
 **How it showed.** One of three nodes was full, and another was paused for 5 s or restarted. All writes then timed out until the full node had space.
 
-**Cause.** By the code, the full node answers heartbeats and so counts as active. The leader therefore suspends the absent voter, and the end of that suspension needs the full node.
+**Cause.** The full node stored entries while the other was absent, so the leader suspended that one. It stopped as soon as a majority with space was reachable again.
+But the end of a suspension, like the verification of a restarted voter, needs commits without that voter.
 
-**Fix.** **Open.** A voter that refuses entries should not count as active.
+**Fix.** A full follower refuses entries only while its range commits without it. `CommitStallDetector` reports a commit index that has not advanced for 2 s although the leader
+has later entries, or a voter has disconnected.
 
-**Test.** `PauseBesideFullDiskTest`, which is expected to fail.
+**Rejected.** If the leader excluded a full voter, no `DELETE` could commit after another node's death. The follower cannot go by the suspensions in its own log, which lacks the entries that it refuses.
+
+**Tests.** `PauseBesideFullDiskTest`, `FullDiskTest.writesResumeWhenAnotherNodeReturnsBesideABypassedOne`.
+
+**Cost.** Writes resume some seconds after the return, and the full node catches up within its reserve for that.
+
+**Open.** A node that has lost its reserve too cannot catch up, so the range still waits for space if that node is far behind. `writesResumeBesideANodeWithoutItsReserve` is expected to fail.

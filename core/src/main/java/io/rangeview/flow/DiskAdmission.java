@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A write to any range can add view rows on any node. So a full node makes all leaders refuse the writes that add data, unless it
  * can be <em>bypassed</em>: most nodes have a normal level, and each view range keeps a replica with space. A bypassed node hands over
- * its leaderships, stops its feeds, and appends to no range that has a majority with space. It catches up like a node that was down.
+ * its leaderships, stops its feeds, and appends to no range that commits without it. It catches up like a node that was down.
  * That would not help among disks that are all nearly full, and a replica that is behind applies no delete.
  */
 public final class DiskAdmission {
@@ -134,13 +134,13 @@ public final class DiskAdmission {
     }
 
     /** Returns whether this follower may store entries of a range with {@code membership}. */
-    public boolean mayAppend(Membership membership, boolean isCatchingUp) {
+    public boolean mayAppend(Membership membership, boolean isCatchingUp, boolean isCommitStalled) {
         DiskNotice own = getNotice(runtime.nodeId());
         if (own.level() == DiskLevel.EXHAUSTED) {
             // Reads need the entry of each election, and a DROP its schema entry.
-            return !isCatchingUp && !hasMajorityBelow(membership, DiskLevel.EXHAUSTED);
+            return !isCatchingUp && (isCommitStalled || !hasMajorityBelow(membership, DiskLevel.EXHAUSTED));
         }
-        return !own.isBypassed() || !hasMajorityBelow(membership, DiskLevel.FULL);
+        return !own.isBypassed() || isCommitStalled || !hasMajorityBelow(membership, DiskLevel.FULL);
     }
 
     private void publishNotice(DiskNotice notice, DiskNotice previousNotice) {

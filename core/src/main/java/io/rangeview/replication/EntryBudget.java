@@ -28,7 +28,7 @@ final class EntryBudget {
     private MemoryAccount loadMemory = new MemoryAccount(Long.MAX_VALUE);
     private int runningLoadCount;
     private boolean isCacheEmpty;
-    private AppendPolicy appendPolicy = (_, _) -> true;
+    private AppendPolicy appendPolicy = (_, _, _) -> true;
 
     EntryBudget(ShardRuntime runtime, RaftLog raftLog) {
         this.runtime = runtime;

@@ -31,6 +31,7 @@ final class HostedGroup implements RaftGroup {
     private final int epoch;
     private final GroupLog log;
     private final PendingReads reads = new PendingReads();
+    private final CommitStallDetector stallDetector = new CommitStallDetector();
     private final StateMachineNotifier notifier;
     private final CommittedEntryLoader loader;
     private final RaftNode node;
@@ -280,6 +281,9 @@ final class HostedGroup implements RaftGroup {
         if (messageEpoch != epoch) {
             return;
         }
+        if (message instanceof Message.Append append) {
+            stallDetector.recordAppend(append, host.runtime().getNowNanos());
+        }
         if (message instanceof Message.Append append
                 && !append.entries().isEmpty()
                 && !mayAppend(append.entries().getLast().index() < append.commitIndex())) {
@@ -311,6 +315,9 @@ final class HostedGroup implements RaftGroup {
             quorumWait.handleConnection(nodeId);
         } else {
             node.handleDisconnection(nodeId);
+            if (node.getMembership().isVoter(nodeId)) {
+                stallDetector.expectCommit(host.runtime().getNowNanos());
+            }
         }
         scheduleFlush();
     }
@@ -407,7 +414,13 @@ final class HostedGroup implements RaftGroup {
 
     /** The metadata group is small, and every node needs it. */
     private boolean mayAppend(boolean isCatchingUp) {
-        return groupId < 0 || host.entryBudget().getAppendPolicy().mayAppend(node.getMembership(), isCatchingUp);
+        return groupId < 0
+                || host.entryBudget()
+                        .getAppendPolicy()
+                        .mayAppend(
+                                node.getMembership(),
+                                isCatchingUp,
+                                stallDetector.isCommitStalled(host.runtime().getNowNanos()));
     }
 
     private void requestResend() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FullDiskTest {
@@ -116,6 +117,35 @@ final class FullDiskTest {
         assertReadsSucceed();
         assertRefusal(0, UPSERT, cluster.getMachine(1).getAddress().getHostString());
         cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 1, List.of(DELETE)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "2, 0, false", "0, 6, false", "2, 6, false", "0, 6, true", "2, 6, true"})
+    void writesResumeWhenAnotherNodeReturnsBesideABypassedOne(int machineIndex, int absentSeconds, boolean isPaused) {
+        startCluster(3);
+        Machine full = cluster.getMachine(1);
+        Machine absent = cluster.getMachine(machineIndex);
+        setFreeBytes(List.of(full), FULL_BYTES);
+        cluster.writeRows(absent, ROW_COUNT, 2, 10);
+
+        if (isPaused) {
+            absent.getProcess().pause();
+            cluster.runFor(Duration.ofSeconds(absentSeconds));
+            absent.getProcess().resume();
+        } else {
+            absent.getProcess().kill();
+            cluster.runFor(Duration.ofSeconds(absentSeconds));
+            absent.start();
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+
+        cluster.writeRows(absent, ROW_COUNT, 3, 10);
+        cluster.runFor(Duration.ofSeconds(5));
+        List<Long> usage = measureUsage(full);
+        cluster.writeRows(absent, ROW_COUNT, 4, 10);
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(measureUsage(full)).isEqualTo(usage);
+        assertRecovery();
     }
 
     @Test

@@ -16,13 +16,30 @@ final class PauseBesideFullDiskTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
 
     @Test
-    @ExpectedFailure(message = "[write after the pause]")
     void writesResumeAfterThePause() {
+        assertWritesResume(40 << 20, 10);
+    }
+
+    @Test
+    void writesResumeBesideANodeThatIsFarBehind() {
+        assertWritesResume(40 << 20, 100_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[write after the pause]")
+    void writesResumeBesideANodeWithoutItsReserve() {
+        assertWritesResume(0, 100_000);
+    }
+
+    private void assertWritesResume(long freeBytes, int valueBytes) {
         Machine leader = ClusterFixtures.findReplica(cluster, 0, 0);
         Machine paused = ClusterFixtures.findReplica(cluster, 0, 1);
-        ClusterFixtures.findReplica(cluster, 0, 2).setFreeDiskBytes(() -> 40 << 20);
+        ClusterFixtures.findReplica(cluster, 0, 2).setFreeDiskBytes(() -> freeBytes);
         cluster.runFor(Duration.ofSeconds(10));
         cluster.writeRows(leader, 10, 1, 10);
+        for (int round = 0; round < 20; round++) {
+            cluster.writeRows(leader, 10, 1, valueBytes);
+        }
 
         paused.getProcess().pause();
         cluster.runFor(Duration.ofSeconds(8));
