@@ -59,7 +59,7 @@ The stock Java driver ran 8 threads for each session on three nodes, which share
 | 3 sessions on the same rows, or on a hot row and a new one | 0 | 0 | |
 | 1 session with 200 threads: 2 of 8 rows; a hot row and a new one; the same rows | 0 | 0 | 0.24; 0.42; 0.53 |
 
-The rates are from before the reservations reported foreign writes, and the refusals from when those counted by row instead of by cell. None timed out at the driver's 2 s. Where clients took turns on three partitions and pipelined within each turn, 3% of the writes were refused. Each record is about 6 to 14 bytes larger.
+The rates are from before the reservations reported foreign writes, and the refusals from when those counted by row instead of by cell. None timed out at the driver's 2 s. Where clients took turns on three partitions and pipelined within each turn, 3 to 5% of the writes were refused. Each record is about 6 to 14 bytes larger.
 
 ## Open
 
