@@ -17,6 +17,7 @@ import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +66,15 @@ final class RetainedPartitionReadTest {
     @Test
     void stalledBatchDoesNotFailTheReadsOfOtherRows() {
         assertThat(cluster.waitFor(startReads(LOCKED_STOP + 1)).rowCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[read of another row]")
+    void stalledBatchDoesNotDelayTheReadOfAnotherRow() {
+        CompletableFuture<ReadResult> read = startRead(remoteId, 1, List.of());
+        cluster.runFor(Duration.ofMillis(200));
+
+        assertThat(read).as("read of another row").isCompleted();
     }
 
     private CompletableFuture<ReadResult> startReads(int laterStop) {
