@@ -15,4 +15,4 @@ continuation.
 **Tests.** `PartitionIsolationTest.returnsOneStateOfAPartitionThatHasSeveralBatchesOfIndexCandidates`. The simulation's index workload checks that no lookup
 splits a partition.
 
-**Cost.** A page that needs more candidates than one batch has scans the rest of one partition for each batch.
+**Cost.** A page that needs more candidates than one batch has scans the rest of one partition for each batch. [A later fix](index-overhead.md) limits that.

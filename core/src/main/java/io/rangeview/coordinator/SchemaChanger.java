@@ -6,8 +6,8 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.IndexedTerm;
 import io.rangeview.schema.Schema;
-import io.rangeview.schema.StalenessDecrease;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Commits schema changes through the metadata group, by compare-and-set on the schema version. */
 final class SchemaChanger {
@@ -125,19 +126,20 @@ final class SchemaChanger {
         return dropVersion > 0 ? awaitSchema(dropVersion) : CompletableFuture.completedFuture(null);
     }
 
-    /** Waits for the names that are new, have another bound, or have lost a lagging index in this change. */
+    /** Waits for the views that are new or have another bound, and for the columns whose index lookups may lag less after this change. */
     private CompletableFuture<Void> awaitChangedViews(Schema oldSchema, Schema newSchema) {
-        return CompletableFuture.allOf(newSchema.listNamedTables().stream()
+        Stream<String> viewNames = newSchema.listNamedTables().stream()
+                .filter(Table::isView)
                 .filter(table -> {
                     Table oldTable = oldSchema.findTable(table.keyspace(), table.name());
-                    StalenessDecrease decrease =
-                            newSchema.getStalenessDecreases().get(table.getQualifiedName());
                     return oldTable == null
-                            || (decrease != null && decrease.schemaVersion() > oldSchema.version())
                             || Schema.getMaxStalenessMillis(oldTable) != Schema.getMaxStalenessMillis(table);
                 })
-                .map(table -> awaitMaxStaleness(table.getQualifiedName()))
-                .toArray(CompletableFuture<?>[]::new));
+                .map(Table::getQualifiedName);
+        return CompletableFuture.allOf(
+                Stream.concat(viewNames, IndexedTerm.listAwaitedDecreaseKeys(oldSchema, newSchema).stream())
+                        .map(this::awaitMaxStaleness)
+                        .toArray(CompletableFuture<?>[]::new));
     }
 
     CompletableFuture<Void> awaitMaxStaleness(String viewName) {

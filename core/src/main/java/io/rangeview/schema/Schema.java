@@ -205,7 +205,7 @@ public final class Schema {
         return dropVersions.getOrDefault(getNameBucket(table), 0L);
     }
 
-    /** Returns the decreases that some node may not know yet, by the view's qualified name. */
+    /** Returns the decreases that some node may not know yet, by the view's qualified name or the key of an {@link IndexedTerm}. */
     public Map<String, StalenessDecrease> getStalenessDecreases() {
         return stalenessDecreases;
     }
@@ -319,21 +319,24 @@ public final class Schema {
     }
 
     /**
-     * Returns this version with a decrease for each base table of which a query may lag less than in {@code oldSchema}. A query names no
-     * index, so the key of that decrease is the table's name.
+     * Returns this version with a decrease for each {@link IndexedTerm} whose lookups may lag less than in {@code oldSchema}. A query names
+     * no index, so the key of that decrease names the table and the column.
      */
     public Schema withIndexStalenessDecreases(Schema oldSchema) {
         Map<String, StalenessDecrease> newDecreases = new HashMap<>(stalenessDecreases);
-        Map<IndexedTerm, Long> newMillisByTerm = IndexedTerm.computeStalenessMillis(this);
+        Map<String, Long> newMillisByTerm = IndexedTerm.computeStalenessMillis(this);
         IndexedTerm.computeStalenessMillis(oldSchema).forEach((term, formerMillis) -> {
             if (formerMillis > newMillisByTerm.getOrDefault(term, 0L)) {
                 newDecreases.merge(
-                        term.tableName(),
+                        term,
                         new StalenessDecrease(version, formerMillis),
                         (earlier, _) -> new StalenessDecrease(version, Math.max(formerMillis, earlier.formerMillis())));
             }
         });
-        return replaceStalenessDecreases(version, newDecreases);
+        newDecreases
+                .entrySet()
+                .removeIf(entry -> entry.getValue().formerMillis() <= newMillisByTerm.getOrDefault(entry.getKey(), 0L));
+        return newDecreases.equals(stalenessDecreases) ? this : replaceStalenessDecreases(version, newDecreases);
     }
 
     /** Returns the next version, without the {@link #getStalenessDecreases} of {@code viewNames}. */

@@ -296,7 +296,7 @@ final class InMemoryDatabase implements Database {
     public CompletableFuture<Boolean> changeSchema(UnaryOperator<Schema> change) {
         return submitRequest(change, () -> {
             Schema oldSchema = schema;
-            schema = change.apply(oldSchema);
+            schema = change.apply(oldSchema).withIndexStalenessDecreases(oldSchema);
             range.applySchema(schema);
             publishMetadata();
             return !schema.equals(oldSchema);

@@ -60,19 +60,43 @@ public record IndexCandidates(
         byte[] newEndKey = lastPrefix != null && KeyRange.ofPrefix(lastPrefix).contains(bound)
                 ? KeyRange.ofPrefix(lastPrefix).end()
                 : bound;
+        return excludeKeysFrom(newEndKey);
+    }
+
+    IndexCandidates excludeKeysFrom(byte[] newEndKey) {
         return new IndexCandidates(new TreeSet<>(keyPrefixes.headSet(newEndKey)), newEndKey, warnings);
     }
 
-    /** Returns these candidates and the rest of {@code keys} in the partition of the last, so that one snapshot serves that partition. */
-    IndexCandidates extendToPartitionEnd(KeyRange keys) {
+    /** Returns the part of {@code keys} in the last candidate's partition if {@code endKey} splits that part, otherwise null. */
+    @Nullable
+    KeyRange findSplitPartition(KeyRange keys) {
         if (keyPrefixes.isEmpty()) {
-            return this;
+            return null;
         }
         byte[] tokenPrefix = Arrays.copyOf(keyPrefixes.getLast(), RowKeys.TOKEN_PREFIX_BYTES);
-        KeyRange remainingKeys = KeyRange.ofPrefix(tokenPrefix).intersect(keys.withStart(endKey));
-        return remainingKeys.isEmpty()
-                ? this
-                : new IndexCandidates(keyPrefixes, remainingKeys.end(), warnings, remainingKeys);
+        KeyRange partitionKeys = KeyRange.ofPrefix(tokenPrefix).intersect(keys);
+        return partitionKeys.intersect(keys.withStart(endKey)).isEmpty() ? null : partitionKeys;
+    }
+
+    /** Returns these candidates and {@code next}, the result for the keys from {@code endKey} on. */
+    IndexCandidates appendCandidates(IndexCandidates next) {
+        NavigableSet<byte[]> newPrefixes = new TreeSet<>(keyPrefixes);
+        // Another index can give a prefix, such as the partition's, that includes earlier candidates.
+        for (byte[] prefix : next.keyPrefixes.headSet(endKey)) {
+            newPrefixes.subSet(prefix, KeyRange.ofPrefix(prefix).end()).clear();
+        }
+        newPrefixes.addAll(next.keyPrefixes);
+        return new IndexCandidates(
+                newPrefixes,
+                next.endKey,
+                Stream.concat(warnings.stream(), next.warnings.stream())
+                        .distinct()
+                        .toList());
+    }
+
+    /** Returns these candidates and all keys from {@code endKey} to {@code partitionEnd}, the end of the last candidate's partition. */
+    IndexCandidates extendToPartitionEnd(byte[] partitionEnd) {
+        return new IndexCandidates(keyPrefixes, partitionEnd, warnings, new KeyRange(endKey, partitionEnd));
     }
 
     /** Returns, for each token range with candidates, the part of {@code keys} from its first candidate to its last. */

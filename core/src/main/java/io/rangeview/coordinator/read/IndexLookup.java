@@ -48,11 +48,44 @@ public final class IndexLookup {
 
     /** Reads about {@code entryLimit} entries of each index, from the start of the non-empty {@code baseKeys}. The result splits no partition. */
     public CompletableFuture<IndexCandidates> findCandidates(KeyRange baseKeys, int entryLimit) {
+        return findCandidates(baseKeys, entryLimit, entryLimit);
+    }
+
+    /** Like {@link #findCandidates(KeyRange, int)}, but reads up to {@code partitionEntryLimit} entries to complete the first partition. */
+    public CompletableFuture<IndexCandidates> findCandidates(
+            KeyRange baseKeys, int entryLimit, int partitionEntryLimit) {
+        return readIndexes(baseKeys, entryLimit)
+                .thenCompose(candidates -> completePartition(candidates, baseKeys, partitionEntryLimit));
+    }
+
+    /**
+     * One snapshot must serve each partition. So a split partition is left to the next batch, or, if it is the first, its lookup continues.
+     * Near {@code entryLimit}, all its remaining rows become candidates.
+     */
+    private CompletableFuture<IndexCandidates> completePartition(
+            IndexCandidates candidates, KeyRange baseKeys, int entryLimit) {
+        KeyRange partitionKeys = candidates.findSplitPartition(baseKeys);
+        if (partitionKeys == null) {
+            return CompletableFuture.completedFuture(candidates);
+        }
+        if (RowKeys.getToken(candidates.keyPrefixes().getFirst()) != RowKeys.getToken(partitionKeys.start())) {
+            return CompletableFuture.completedFuture(candidates.excludeKeysFrom(partitionKeys.start()));
+        }
+        int candidateCount = candidates.keyPrefixes().size();
+        if (candidateCount > entryLimit / 2) {
+            return CompletableFuture.completedFuture(candidates.extendToPartitionEnd(partitionKeys.end()));
+        }
+        return readIndexes(partitionKeys.withStart(candidates.endKey()), entryLimit - candidateCount)
+                .thenCompose(next -> Arrays.compareUnsigned(next.endKey(), candidates.endKey()) > 0
+                        ? completePartition(candidates.appendCandidates(next), baseKeys, entryLimit)
+                        : CompletableFuture.completedFuture(candidates.extendToPartitionEnd(partitionKeys.end())));
+    }
+
+    private CompletableFuture<IndexCandidates> readIndexes(KeyRange baseKeys, int entryLimit) {
         return collectResults(restrictions.stream()
                         .map(restriction -> readIndex(restriction, baseKeys, entryLimit))
                         .toList())
-                .thenApply(results -> Collections.max(results, IndexCandidates.SELECTIVITY_ORDER)
-                        .extendToPartitionEnd(baseKeys));
+                .thenApply(results -> Collections.max(results, IndexCandidates.SELECTIVITY_ORDER));
     }
 
     private CompletableFuture<IndexCandidates> readIndex(Restriction restriction, KeyRange baseKeys, int entryLimit) {

@@ -253,7 +253,7 @@ final class IndexClients {
             IndexLookup lookup, KeyRange keys, int entryLimit, List<IndexCandidates> batches) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(batches)
-                : lookup.findCandidates(keys, entryLimit).thenCompose(batch -> {
+                : lookup.findCandidates(keys, entryLimit, 2 * entryLimit).thenCompose(batch -> {
                     batches.add(batch);
                     return collectCandidates(lookup, keys.withStart(batch.endKey()), entryLimit, batches);
                 });

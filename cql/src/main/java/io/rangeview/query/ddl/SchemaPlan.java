@@ -29,7 +29,9 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.plan.Plan;
 import io.rangeview.query.role.Authorizer;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
+import io.rangeview.schema.IndexedTerm;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.Schema;
@@ -102,22 +104,45 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
         };
     }
 
-    /** The table of a dropped index is no longer known, so that statement waits for all in its keyspace. */
+    /** A statement without effect may be the retry of one that was committed, but timed out on an unreachable node. */
     private CompletableFuture<Void> awaitMaxStaleness(Execution execution) {
         Schema schema = execution.database().getMetadata().schema();
         Stream<Table> tables = switch (statement) {
-            case AlterView _, CreateView _, CreateTable _, SchemaStatement.CreateIndex _ ->
-                Stream.ofNullable(schema.findTable(
-                        statement.keyspace(),
-                        ((TableStatement) statement).table().name()));
-            case SchemaStatement.DropIndex _ ->
+            case TableStatement target ->
+                Stream.ofNullable(
+                        schema.findTable(statement.keyspace(), target.table().name()));
+            // A dropped index leaves a decrease under its view's name, which identifies its table.
+            case SchemaStatement.DropIndex drop ->
                 schema.listNamedTables().stream()
-                        .filter(table -> !table.isView() && table.keyspace().equals(statement.keyspace()));
+                        .filter(table -> table.keyspace().equals(statement.keyspace())
+                                && schema.getStalenessDecreases()
+                                        .containsKey(table.getQualifiedName() + "."
+                                                + drop.index().name()));
             default -> Stream.empty();
         };
-        return CompletableFuture.allOf(
-                tables.map(table -> execution.database().awaitMaxStalenessOnAllNodes(table.getQualifiedName()))
-                        .toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(tables.flatMap(table -> listAwaitedDecreaseKeys(schema, table))
+                .map(execution.database()::awaitMaxStalenessOnAllNodes)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private Stream<String> listAwaitedDecreaseKeys(Schema schema, Table table) {
+        if (statement instanceof AlterView || statement instanceof CreateView) {
+            return Stream.of(table.getQualifiedName());
+        }
+        Stream<String> columnNames = switch (statement) {
+            case CreateTable _
+            when wasNameDropped(schema) -> table.getColumns().stream().map(Column::name);
+            case SchemaStatement.DropIndex _ -> table.getColumns().stream().map(Column::name);
+            case SchemaStatement.CreateIndex create -> Stream.of(create.columnName());
+            case AlterTable alter
+            when alter.alteration() instanceof SchemaStatement.Alteration.Add add ->
+                add.columns().stream().map(SchemaStatement.ColumnDefinition::name);
+            case AlterTable alter
+            when alter.alteration() instanceof SchemaStatement.Alteration.Rename rename ->
+                rename.renamings().stream().map(SchemaStatement.Renaming::newName);
+            default -> Stream.empty();
+        };
+        return columnNames.flatMap(columnName -> IndexedTerm.listDecreaseKeys(schema, table, columnName));
     }
 
     private boolean wasNameDropped(Schema schema) {

@@ -44,6 +44,7 @@ final class IndexedPageReader {
     private final boolean isBuilding;
     private final KeyRange keys;
     private final int entryLimit;
+    private final int partitionEntryLimit;
     private final PageScanner scanner;
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong scannedBytes = new AtomicLong();
@@ -82,8 +83,14 @@ final class IndexedPageReader {
         this.entryLimit = restrictions.size() > 1
                 ? MIN_BATCH_ENTRIES
                 : 2 * Math.clamp(pageRowLimit, MIN_BATCH_ENTRIES / 2, IndexScanner.MAX_BATCH_ENTRIES / 2);
+        // If each candidate is a result row, entryLimit entries fill the page, which ends before any scan.
+        boolean fillsPage = restrictions.size() == 1
+                && !select.allowsFiltering
+                && select.grouping.kind() == Grouping.Kind.NONE
+                && pageRowLimit <= entryLimit / 2;
+        this.partitionEntryLimit = fillsPage ? entryLimit : IndexScanner.MAX_BATCH_ENTRIES;
         this.scanner = scanner;
-        this.candidates = lookup.findCandidates(keys, entryLimit);
+        this.candidates = lookup.findCandidates(keys, entryLimit, partitionEntryLimit);
     }
 
     /** @param keys the statement's unread keys */
@@ -151,7 +158,7 @@ final class IndexedPageReader {
     private CompletableFuture<ReadResult> readScannedRows(ReadRequest request, boolean isLimited) {
         CompletableFuture<IndexCandidates> lastLookup = candidates;
         if (lastLookup.isCompletedExceptionally() && !Failures.isStaleSchema(lastLookup.exceptionNow())) {
-            candidates = lookup.findCandidates(keys, entryLimit);
+            candidates = lookup.findCandidates(keys, entryLimit, partitionEntryLimit);
         }
         boolean isAboveLimit = isLimited
                 && (scannedRowCount.get() > MAX_SMALL_TABLE_ROWS || scannedBytes.get() > MAX_SMALL_TABLE_BYTES);
