@@ -16,6 +16,7 @@ import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -120,6 +121,28 @@ class BackupIT {
             runCommand("jobs", "cancel", jobId).assertSuccess();
         }
         runCommand("backup", "--to", location).assertSuccess();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[exit code of the backup through the link]")
+    void refusesBackupThroughLinkToUnmountedDirectoryOfArchive() throws Exception {
+        Path location = directory.resolve("mount");
+        runCommand("backup", "--to", location, "--continuous").assertSuccess();
+        long jobId = runCommand("status", "--json")
+                .parseJson()
+                .at("/backup/archive/job_id")
+                .asLong();
+        try {
+            Path link = Files.createSymbolicLink(directory.resolve("link"), location);
+            Files.move(location, directory.resolve("mounted"));
+            Files.createDirectories(location);
+
+            assertThat(runCommand("backup", "--to", link).exitCode())
+                    .as("exit code of the backup through the link")
+                    .isOne();
+        } finally {
+            runCommand("jobs", "cancel", jobId).assertSuccess();
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.Stamp;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CutSelectorTest {
     private static final long TIME = 10_000_000;
     private static final long SOON = TIME + 1000;
+    private static final long LATER_BATCH_MICROS = TIME + 120_000;
     private static final long LATE = TIME + 5_000_000;
     private static final long ROW_DIGEST_DELTA = 7;
 
@@ -75,6 +77,16 @@ class CutSelectorTest {
         addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
 
         assertThat(selectEntries().maxTransactionMicros()).isEqualTo(SOON);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[transaction bound of all ranges]")
+    void raisesNoBoundForLaterBatchThatSelectedWriteFollows() {
+        addLaterBatchBeforeStalledPart();
+
+        assertThat(selectEntries().maxTransactionMicros())
+                .as("transaction bound of all ranges")
+                .isEqualTo(TIME);
     }
 
     @Test
@@ -168,6 +180,14 @@ class CutSelectorTest {
                 new ArchivedChange.RowVersion(0, new RowMutation(key, record, List.of(), List.of())));
 
         assertThat(selectEntries().schemaVersion()).isEqualTo(expectedVersion);
+    }
+
+    /** The plain write is selected by the partition of the stalled part, and the later batch by the row of that write. */
+    private void addLaterBatchBeforeStalledPart() {
+        addEntry(LATER_BATCH_MICROS, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(1, 1));
+        addEntry(LATER_BATCH_MICROS + 1000, createRow(1, 1));
+        addEntry(TIME + 300_000, createRow(1, 2));
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 3));
     }
 
     private void addSchema(long version, Table table) {
