@@ -61,10 +61,23 @@ The stock Java driver ran 8 threads for each session on three nodes, which share
 
 The rates are from before the reservations reported foreign writes, and the refusals from when those counted by row instead of by cell. None timed out at the driver's 2 s. Where clients took turns on three partitions and pipelined within each turn, 3 to 5% of the writes were refused. Each record is about 6 to 14 bytes larger.
 
+Against 0.4.0, build 9d1a1cc3 ran three alternating times on six nodes with 12 cores, for 5 s each (`scripts/lib/WritePatterns.java`). It has other fixes too. No request failed.
+
+| Operations/s | 0.4.0 | 9d1a1cc3 | Median CPU time |
+| --- | --- | --- | --- |
+| `logged-2` | 6,469; 7,675; 6,061 | 6,179; 5,218; 4,912 | +26% |
+| `logged-10` | 2,559; 2,300; 2,019 | 1,868; 1,726; 1,843 | +33% |
+| `logged-1000` | 14.2; 13.9; 13.5 | 10.7; 10.4; 10.8 | +36% |
+| `partition-10` | 10,579; 10,927; 10,251 | 10,599; 10,574; 10,681 | Equal |
+
+The main job in memory at 40,000 writes/s had a write p99 of 12.2, 17.4 and 11.8 ms, against 17.3, 13.8 and 14.4, and took 201 to 212 µs of CPU time for a write, against 202 to 219.
+In a step of 5 s at 25,000 writes/s, it took 12% more.
+
 ## Open
 
 - A conditional write can follow its client's later conditional one. Only a later plain write refuses it, because threads that test a row by setting a column to its own value would otherwise fail. The prototype that refused both cost 71 of 1,500 writes.
 - A late batch is refused although the foreign write to its cells was acknowledged before its issue. Counting whole rows had refused 4 to 9% where two sessions wrote different columns, and cells refuse none of those. No node knows the issue time more exactly.
+- A conditional write of the Python driver can follow its client's later plain write. Its writer is its address, so refusing that made 47 of 304 awaited conditional writes of four processes `Invalid`.
 - A range delete shares a row with every write of its partition, so it overtakes writes to other rows. A stream then shows such a write without the cells that it has lost.
 - A read between an overtake and its late write misses that write.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.

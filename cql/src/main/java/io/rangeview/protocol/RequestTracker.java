@@ -40,7 +40,6 @@ final class RequestTracker {
     private final EventExecutor loop;
     private final LongSupplier nanoClock;
     private final ClientClock clientClock = new ClientClock();
-    private final UntimedChallenges untimedChallenges;
     private final long connectionId;
     private final long connectionMicros;
     private final List<HeldWrite> heldWrites = new ArrayList<>(0);
@@ -63,7 +62,6 @@ final class RequestTracker {
         this.settledSchema = settledSchema;
         this.loop = loop;
         this.nanoClock = nanoClock;
-        this.untimedChallenges = new UntimedChallenges(nanoClock);
         this.connectionId = challenges.createConnectionId();
         this.connectionMicros = database.findClusterTimeMicros().orElse(0);
     }
@@ -88,15 +86,6 @@ final class RequestTracker {
     void startWrite(Message request, ClientState client, Consumer<ClientState> action) {
         if (request instanceof Prepare) {
             prepareCount.incrementAndGet();
-        }
-        if (isUntimedPythonStatement(request)) {
-            // The answer to a challenge is a first attempt, so it needs no hash.
-            long requestHash = RequestHashes.hashRequest(0, request);
-            action.accept(
-                    untimedChallenges.takeAnswer(requestHash, request)
-                            ? client
-                            : client.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, requestHash, connectionMicros)));
-            return;
         }
         if (isEstimated(request) && clientClock.mayHaveStepped(getTimestampMicros(request), getMonotonicMicros())) {
             heldWrites.add(new HeldWrite(request, client, action));
@@ -124,9 +113,6 @@ final class RequestTracker {
     @Nullable
     Message startChallenge(Message request, ClientState client, QueryException.Challenge cause) {
         Attempt attempt = client.origin().attempt();
-        if (isUntimedPythonStatement(request) && client.origin().requestHash() != 0) {
-            return untimedChallenges.startChallenge(client.origin().requestHash(), String.valueOf(cause.getMessage()));
-        }
         if (attempt == null || attempt.isConfirmed()) {
             return null;
         }
@@ -287,12 +273,6 @@ final class RequestTracker {
             write.action()
                     .accept(confirmResend(write.request(), addOrigin(write.request(), write.client(), isClockSteady)));
         }
-    }
-
-    private boolean isUntimedPythonStatement(Message request) {
-        return driver == Driver.PYTHON
-                && (request instanceof StatementRequest || request instanceof Batch)
-                && getTimestampMicros(request) == QueryOptions.NO_TIMESTAMP;
     }
 
     private long getMonotonicMicros() {

@@ -267,31 +267,6 @@ final class RequestTrackerTest {
     }
 
     @Test
-    void pythonWriteWithoutATimestampHasAHashUnlessItEchoesAnOpenChallenge() {
-        tracker = createTracker(Driver.PYTHON);
-        Batch request = createRequest("text", QueryOptions.NO_TIMESTAMP);
-        int consistency = ((WriteTimeout) challenge(request)).consistencyLevel;
-        Batch answer = new Batch(
-                (byte) 0,
-                request.queriesOrIds,
-                request.values,
-                consistency,
-                8,
-                QueryOptions.NO_TIMESTAMP,
-                null,
-                Integer.MIN_VALUE);
-
-        long requestHash = exchange(request).origin().requestHash();
-        assertThat(requestHash).as("hash of an equal new write").isNotZero();
-        assertThat(exchange(answer).origin().requestHash())
-                .as("hash of the answer")
-                .isZero();
-        assertThat(exchange(answer).origin().requestHash())
-                .as("hash of its resend")
-                .isEqualTo(requestHash);
-    }
-
-    @Test
     void orderedWriteWithoutATimestampKeepsItsSequenceAndFence() {
         SessionSequence sequence = new SessionSequence(5, nowMicros);
         OrderPayload payload = new OrderPayload(0, QueryOptions.NO_TIMESTAMP, 0, false, sequence, List.of("k.t"));

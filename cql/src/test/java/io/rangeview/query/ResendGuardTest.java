@@ -49,25 +49,6 @@ class ResendGuardTest {
         assertThat(fixture.selectRows("SELECT * FROM t")).isEqualTo(expectedRows);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "UPDATE t SET stops = stops + [1] WHERE id = " + KEY,
-                "UPDATE t SET stops = stops + [1] WHERE id IN (" + KEY + ", " + OTHER_KEY + ")",
-                "INSERT INTO t (id) VALUES (" + KEY + ") IF NOT EXISTS",
-                "INSERT INTO t (id) VALUES (now())",
-                "BEGIN BATCH INSERT INTO t (id) VALUES (uuid()); INSERT INTO t (id) VALUES (uuid()); APPLY BATCH"
-            })
-    void resendWithoutATimestampIsChallenged(String statement) {
-        fixture.client = QueryFixture.SUPERUSER.withOrigin(new RequestOrigin(IssueTime.UNKNOWN, 1, 0));
-        QueryOptions options = new QueryOptions(List.of(), null, false, 0, null, QueryOptions.NO_TIMESTAMP);
-        fixture.executeQuery(statement, options);
-        List<List<Object>> expectedRows = fixture.selectRows("SELECT * FROM t");
-
-        assertChallenged(() -> fixture.executeQuery(statement, options));
-        assertThat(fixture.selectRows("SELECT * FROM t")).isNotEmpty().isEqualTo(expectedRows);
-    }
-
     @Test
     void resendDoesNotReportAnErrorThatItsFirstAttemptCaused() {
         String condition = " WHERE id IN (" + KEY + ", " + OTHER_KEY + ")";

@@ -739,6 +739,18 @@ class OvertakenWriteTest {
     }
 
     @Test
+    void conditionalWriteMayFollowALaterWriteOfAnotherProcessOfItsHost() {
+        write(createPipelined(0), insert(1));
+        write(createPipelined(2), update(1, DEPOT, "south"));
+        WriteTimestamp timestamp = createPipelined(1);
+        IssueTime issueTime = new IssueTime(timestamp.issueTime().latestMicros(), IssueTime.MIN_UNCERTAINTY_MICROS);
+
+        assertThat(isApplied(timestamp.withIssueTime(issueTime), EXISTS, update(1, DEPOT, "north")))
+                .isTrue();
+        assertThat(range.readRows(DEPOT)).containsExactly("north");
+    }
+
+    @Test
     @ExpectedFailure(message = "[value after both conditional writes]")
     void conditionalWriteDoesNotReplaceALaterConditionalOne() {
         write(createPipelined(0), insert(1));

@@ -21,6 +21,7 @@ import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.recent.RecentHashes;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,16 @@ class ResentWriteTest {
 
         issueTime = new IssueTime(nowMicros, 0);
         assertThat(findFailureKind(HASH, update(1, DEPOT, "new"))).isNull();
+    }
+
+    /** Such a request has no resend hash. */
+    @Test
+    @ExpectedFailure(message = "[row of the second attempt]")
+    void doesNotApplyAResendWithoutADriverTimestamp() {
+        sendWrite(0, update(1, DEPOT, "first"));
+        sendWrite(0, update(3, DEPOT, "first"));
+
+        assertThat(range.readValue(3, DEPOT)).as("row of the second attempt").isNull();
     }
 
     @Test

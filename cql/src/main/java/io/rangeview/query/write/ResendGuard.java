@@ -3,7 +3,6 @@ package io.rangeview.query.write;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.query.api.QueryException;
-import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.query.plan.Execution;
@@ -66,8 +65,8 @@ record ResendGuard(
         }
         List<PartitionWrite> hashedWrites = addResendHashes(writes);
         PartitionWrite claim = findClaimOfGeneratedKey(hashedWrites);
-        if (!hasTimestamp() || statements.stream().anyMatch(CompiledWrite::hasIncrements)) {
-            return sendRepeatableWrites(writes, claim, sender);
+        if (statements.stream().anyMatch(CompiledWrite::hasIncrements)) {
+            return sendIncrements(writes, claim, sender);
         }
         CompletableFuture<QueryResult> result = claim == null
                 ? sender.apply(hashedWrites)
@@ -76,12 +75,12 @@ record ResendGuard(
     }
 
     /**
-     * Several processes of one host send equal increments with equal timestamps, and without timestamps any repeated statement is equal. So a known hash gets a challenge, which the Python
+     * Several processes of one host send equal increments with equal timestamps, so a known hash gets a challenge, which the Python
      * driver answers only in a request's first attempt. The answer repeats every partition, so with several, a claim decides for all.
      *
      * @param writes without hashes
      */
-    private CompletableFuture<QueryResult> sendRepeatableWrites(
+    private CompletableFuture<QueryResult> sendIncrements(
             List<PartitionWrite> writes,
             @Nullable PartitionWrite generatedKeyClaim,
             Function<List<PartitionWrite>, CompletableFuture<QueryResult>> sender) {
@@ -104,8 +103,8 @@ record ResendGuard(
                 ? sender.apply(addResendHashes(writes))
                 : execution.database().write(claim).thenCompose(_ -> sender.apply(writes));
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                isKnownHash(Failures.getCause(failure))
-                        ? RequestException.createChallenge("it may be the resend of an applied write")
+                RequestException.hasCode(Failures.getCause(failure), RequestException.Code.EARLIER_ATTEMPT)
+                        ? RequestException.createChallenge("it may be the resend of an applied increment")
                         : failure));
     }
 
@@ -167,8 +166,8 @@ record ResendGuard(
      */
     private @Nullable PartitionWrite findClaimOfGeneratedKey(List<PartitionWrite> hashedWrites) {
         Set<Long> hashes = hashedWrites.stream().map(PartitionWrite::resendHash).collect(Collectors.toSet());
-        ValueGenerator generator =
-                new ValueGenerator(() -> OptionalLong.of(getHashedMicros()), new SplittableRandom(getRequestHash()));
+        ValueGenerator generator = new ValueGenerator(
+                () -> OptionalLong.of(execution.options().timestampMicros()), new SplittableRandom(getRequestHash()));
         for (int index = 0; index < statements.size(); index++) {
             CompiledWrite statement = statements.get(index);
             Scope scope = new Scope(
@@ -203,17 +202,8 @@ record ResendGuard(
         HashStream64 content =
                 Hashing.komihash5_0().hashStream().putLong(getRequestHash()).putString(getTableName(tableId));
         partitionKey.forEach(content::putByteArray);
-        // A range bounds the evicted hashes of each host by their times, so those without one need a host of their own.
-        long writerId = execution.client().writerId();
-        return ResendHash.createHash(hasTimestamp() ? writerId : ~writerId, getHashedMicros(), content.getAsLong());
-    }
-
-    private boolean hasTimestamp() {
-        return execution.options().timestampMicros() != QueryOptions.NO_TIMESTAMP;
-    }
-
-    private long getHashedMicros() {
-        return hasTimestamp() ? execution.options().timestampMicros() : 0;
+        return ResendHash.createHash(
+                execution.client().writerId(), execution.options().timestampMicros(), content.getAsLong());
     }
 
     /** Unlike its id, the name of a table outlasts a {@code TRUNCATE} between two attempts. */
