@@ -1,11 +1,18 @@
-# Conditions are answered from a replica that a dry run has marked
+# Conditions were answered from a replica that a dry run had marked
 
 **Found by** an independent model tester (answers).
 
 **How it showed.** After `repair --dry-run`, one node refused reads of the table, but applied `INSERT ... IF NOT EXISTS` of the rows that it lacked. With two such replicas of three, those acknowledged inserts were later lost.
 
-**Cause.** `WriteProposer` refuses only damaged tables, not marked ones, and a marked replica's delta chain counts as a confirmation.
+**Cause.** `WriteProposer` refused only damaged tables, not marked ones, and a marked replica's delta chain counted as a confirmation.
 
-**Fix.** **Open.** No fix was tried. A marked replica should confirm no outcome that depends on that table's rows.
+**Fix.** A marked replica neither answers nor confirms a condition on that table. As the leader, it refuses a write with a condition or a list index before the proposal, and starts its replacement unless it is the only voter.
+If it applies a condition that another leader has proposed, it starts its replacement before it reports that batch's chain. No format changes.
 
-**Test.** `ConditionAfterDryRunTest`, which is expected to fail.
+**Rejected.** A refusal alone would fail conditions for good while one marked replica of three leads, and would let two marked followers outvote an intact leader.
+
+**Not covered.** Two marked replicas can still outvote the third after a plain write to a row that both lack. The same holds if both crash between storing a condition's batch and storing the start of their replacement.
+
+**Tests.** `ConditionAfterDryRunTest`, with one node, and with one, two and three marked replicas of three. The simulation's `allowDriftMarks` accepted any wait for damaged rows. It now accepts only that of a named machine, while it stores that range's marks.
+
+**Cost.** The first condition after a dry run replaces the marked replicas of its range, and waits for that if they are a majority. A marked sole replica refuses conditions, list indexes, and updates of elements whose key has four bytes, which look the same without the schema.

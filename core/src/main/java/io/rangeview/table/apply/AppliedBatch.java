@@ -6,6 +6,7 @@ import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The result of applying consecutive entries to one range.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param firstDeltaTimeMicros the cluster time of the first entry that has a delta
  * @param cancellations a part without operations for each overdue batch that a write waits for
  * @param rowDependentIds the writes that these entries could refuse on a replica with other rows
+ * @param conditionTableIds the tables on whose rows these entries have evaluated a condition
  */
 public record AppliedBatch(
         ChangeLogRecord record,
@@ -24,7 +26,8 @@ public record AppliedBatch(
         long deltaBytes,
         long firstDeltaTimeMicros,
         List<PartitionWrite> cancellations,
-        List<WriteId> rowDependentIds) {
+        List<WriteId> rowDependentIds,
+        Set<Integer> conditionTableIds) {
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
     public static final long MAX_DELTA_BYTES = 16 << 20;
 
@@ -49,6 +52,7 @@ public record AppliedBatch(
                         deltaBytes,
                         firstDeltaTimeMicros,
                         cancellations,
-                        rowDependentIds);
+                        rowDependentIds,
+                        conditionTableIds);
     }
 }

@@ -142,7 +142,8 @@ public final class BatchApplier {
                 recorder.getDeltaBytes(),
                 firstDeltaTimeMicros,
                 writeApplier.getCancellations(),
-                writeApplier.getRowDependentIds());
+                writeApplier.getRowDependentIds(),
+                writeApplier.getConditionTableIds());
     }
 
     private EntryChanges applyEntry(Entry entry) {

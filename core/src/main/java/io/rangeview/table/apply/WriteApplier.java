@@ -29,7 +29,9 @@ import io.rangeview.table.order.ResendCheck;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.Intent;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies clients' writes, and the later steps of those that take several entries, for one batch of entries. */
@@ -66,7 +68,7 @@ final class WriteApplier {
         this.resends = new ResendCheck(state);
         this.unrecordedOutcomes = unrecordedOutcomes;
         this.context = new WriteStages.Context(
-                state, buffer, recorder, faults, resends, new ArrayList<>(0), new ArrayList<>(0));
+                state, buffer, recorder, faults, resends, new ArrayList<>(0), new ArrayList<>(0), new HashSet<>());
     }
 
     /** Returns the write's outcome if this entry finished it. */
@@ -143,6 +145,10 @@ final class WriteApplier {
     /** As in {@link AppliedBatch}. */
     List<WriteId> getRowDependentIds() {
         return context.rowDependentIds();
+    }
+
+    Set<Integer> getConditionTableIds() {
+        return context.conditionTableIds();
     }
 
     @Nullable

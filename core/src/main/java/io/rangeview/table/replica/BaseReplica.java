@@ -52,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * later. A worker's result is valid only if the replica is still open when the result reaches the loop.
  */
 public final class BaseReplica {
+    static final String DRIFT_MARK_CAUSE = "a dry run has found drift in its replica; run 'rangeview repair'";
+
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_ENTRIES = 256;
     private static final int CHAIN_HISTORY_LENGTH = 512;
@@ -235,7 +237,7 @@ public final class BaseReplica {
 
     /**
      * Records the result of a scrub of this open replica, and runs {@code callback} once that is durable. A dry run leaves a drifted
-     * replica in its group, but nothing is read or copied from {@code tableIds}.
+     * replica in its group, but nothing is read or copied from {@code tableIds}, and a condition on one of them starts its replacement.
      */
     public void storeDriftMarks(Set<Integer> tableIds, Runnable callback) {
         member.storeDriftMarks(tableIds, callback);
@@ -250,9 +252,7 @@ public final class BaseReplica {
         if (damagedTables.containsTable(tableId)) {
             return Reply.createUnavailable(describeDamage());
         }
-        return isMarkedAsDrifted(tableId)
-                ? Reply.createUnavailable("a dry run has found drift in its replica; run 'rangeview repair'")
-                : null;
+        return isMarkedAsDrifted(tableId) ? Reply.createUnavailable(DRIFT_MARK_CAUSE) : null;
     }
 
     /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */
@@ -598,6 +598,12 @@ public final class BaseReplica {
             damagedTables = damagedTables.withoutDroppedTables(schema.getSchema());
         }
         getRaftGroup().setAppliedIndex(position.index());
+        if (!isDamaged() && batch.conditionTableIds().stream().anyMatch(this::isMarkedAsDrifted)) {
+            // It closes before it reports this batch's chain, which could confirm a wrong outcome or outvote an intact
+            // replica.
+            reportDrift("it has evaluated a condition on a table in which a dry run has found drift");
+            return;
+        }
         observer.handleBatch(this, batch);
         List<byte[]> intentChanges = record.listIntentChanges();
         if (!intentChanges.isEmpty()) {

@@ -170,6 +170,9 @@ public final class WriteProposer {
         if (refusal == null && replica.isDamaged() && write.kind().isTransactionRequest()) {
             refusal = findDamageRefusal(InternalTables.BATCH_LOG_ID);
         }
+        if (refusal == null && write.mayTestExpiry() && write.findTableId().isPresent()) {
+            refusal = refuseIfMarkedAsDrifted(write.findTableId().getAsInt());
+        }
         if (refusal != null) {
             callback.accept(refusal);
             return;
@@ -505,6 +508,17 @@ public final class WriteProposer {
                 : createRetry(
                         RequestException.Kind.UNAVAILABLE,
                         "its leader has damaged rows, and this table's rows on another replica are damaged or unchecked");
+    }
+
+    /** Refuses a condition or a list index on a marked table. With another voter, it starts its replacement, so that a retry can succeed. */
+    private @Nullable Reply refuseIfMarkedAsDrifted(int tableId) {
+        if (!replica.isMarkedAsDrifted(tableId)) {
+            return null;
+        }
+        if (!replica.getDriftDetector().isOnlyVoter()) {
+            replica.reportDrift("a write depends on the rows of a table in which a dry run has found drift");
+        }
+        return createRetry(RequestException.Kind.UNAVAILABLE, BaseReplica.DRIFT_MARK_CAUSE);
     }
 
     private boolean isQueueLong() {

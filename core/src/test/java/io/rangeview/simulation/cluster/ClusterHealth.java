@@ -6,6 +6,8 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.drift.DriftMarks;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ public final class ClusterHealth {
             if (machine.isOldDiskDetectionRequired()) {
                 return machine + " has not noticed its old disk";
             }
-            if (!isServing(machine, metadata, cluster.allowsDriftMarks())) {
+            if (!isServing(machine, metadata, cluster.allowsDriftMarks(machine))) {
                 return machine + " does not serve all its replicas: " + machine.getStatus();
             }
         }
@@ -60,9 +62,17 @@ public final class ClusterHealth {
         return problem;
     }
 
-    private static boolean isOnlyDamaged(QuorumStatus quorum) {
+    private static boolean isWaitForDriftMarks(Machine machine, ClusterMetadata metadata, QuorumStatus quorum) {
         return quorum.equals(new QuorumStatus(
-                quorum.groupId(), true, List.of(), QuorumStatus.WaitCause.DAMAGED_ROWS, quorum.awaitedNodeIds()));
+                        quorum.groupId(),
+                        true,
+                        List.of(),
+                        QuorumStatus.WaitCause.DAMAGED_ROWS,
+                        List.of(machine.getDisk().getNodeId())))
+                && !DriftMarks.loadTableIds(
+                                machine.getDisk().getBaseStore(),
+                                new RangeKeyspace(metadata.getLayout(), quorum.groupId()))
+                        .isEmpty();
     }
 
     private static boolean isServing(Machine machine, ClusterMetadata metadata, boolean allowsDriftMarks) {
@@ -81,7 +91,8 @@ public final class ClusterHealth {
                         .toList()
                         .equals(heldRanges)
                 && status.replicas().stream().allMatch(replica -> replica.isServing() && replica.leaderId() != 0)
-                && status.quorums().stream().allMatch(quorum -> allowsDriftMarks && isOnlyDamaged(quorum))
+                && status.quorums().stream()
+                        .allMatch(quorum -> allowsDriftMarks && isWaitForDriftMarks(machine, metadata, quorum))
                 && (viewRangeCount == 0
                         || status.views().size() == metadata.schema().getViews().size())
                 && status.views().stream()

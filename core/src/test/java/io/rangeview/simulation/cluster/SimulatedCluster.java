@@ -38,7 +38,7 @@ public final class SimulatedCluster {
     private final RangeDrift rangeDrift;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
-    private boolean allowsDriftMarks;
+    private final List<Machine> machinesWithAllowedMarks = new ArrayList<>();
     private boolean hasRangeFiles;
     private double workerPressure;
     private long loggedEventCount;
@@ -279,12 +279,12 @@ public final class SimulatedCluster {
         return historiesByTableId.values();
     }
 
-    /** Lets a cluster count as healthy while its status reports the drift that a dry run has found. */
-    public void allowDriftMarks() {
-        allowsDriftMarks = true;
+    /** Lets a cluster count as healthy while {@code machine} reports a wait for a range whose drift marks it still stores. */
+    public void allowDriftMarks(Machine machine) {
+        machinesWithAllowedMarks.add(machine);
     }
 
-    boolean allowsDriftMarks() {
-        return allowsDriftMarks;
+    boolean allowsDriftMarks(Machine machine) {
+        return machinesWithAllowedMarks.contains(machine);
     }
 }

@@ -443,7 +443,7 @@ final class PeerCopyTest {
     }
 
     private void removeTargetBaseRows() {
-        cluster.getCluster().allowDriftMarks();
+        cluster.getCluster().allowDriftMarks(target);
         SimulatedDisk disk = target.getDisk();
         ClusterMetadata metadata = target.getMetadata();
         var baseTable = metadata.schema().findTable(DRIVER_VIEW.view().baseTableId());

@@ -154,7 +154,7 @@ final class BuildAfterDryRunTest {
     }
 
     private static long injectAndDetectDrift(ShipmentCluster cluster, List<Machine> driftedMachines) {
-        cluster.getCluster().allowDriftMarks();
+        driftedMachines.forEach(cluster.getCluster()::allowDriftMarks);
         Machine machine = cluster.getMachine(0);
         cluster.writeRows(machine, ROW_COUNT, 1, 10);
         cluster.assertConvergence(ROW_COUNT);
