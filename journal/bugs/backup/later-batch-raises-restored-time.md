@@ -6,6 +6,10 @@
 
 **Cause.** `CutSelector` selects the plain write by its partition, and the later batch by that write's row. The batch's time became the transaction bound of all ranges, from which the 250 ms and the column drops were measured too.
 
-**Fix.** None yet.
+**Fix.** A part after the prefix whose transaction follows the restored time raises no bound. That transaction is selected by its exact time, as an outlier is. The time is refused if such a transaction follows a column drop of its table, or a write in its partition that arrived over 250 ms after the restored time.
 
-**Test.** `CutSelectorTest.raisesNoBoundForLaterBatchThatSelectedWriteFollows`, which is expected to fail.
+**Cost.** Those refusals, which apply to every table of the time. A chain of such transactions across ranges takes one iteration of the cut for each link, and over 32 are refused.
+
+**Still open.** Before feature version 7 a task cannot name exact times, so the bound still rises. The simulation has no new check for this bug.
+
+**Test.** `CutSelectorTest.raisesNoBoundForLaterBatchThatSelectedWriteFollows` and the two `refusesTimeWhoseLaterBatch` tests. `raisesNoBoundForLaterBatchBeforeFeatureVersion7` is expected to fail. `reportsLaterTransactionThatSelectedRowsDependOn` required the raised bound, and now requires the exact time.

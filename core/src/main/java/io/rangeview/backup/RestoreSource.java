@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range contributes its entries up to that time. Those can include a part of a transaction whose other parts came later. So all
  * ranges add the parts of the transactions up to the latest such transaction's time, and repeat that until it no longer rises. A transaction
- * whose time is far after the requested one raises no bound, and is selected by its exact time.
+ * whose time is far after the requested one, or is after it and only precedes a selected entry, raises no bound, and is selected by its exact time.
  *
  * @param images by range index of the backup
  * @param cuts likewise, or empty for the backup alone
@@ -67,7 +67,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
             if (round == null || outlierMicros == null || outlierMicros.isEmpty()) {
                 return round;
             }
-            ArchiveSeries.RoundName laterRound = series.findRound(outlierMicros.last());
+            ArchiveSeries.RoundName laterRound = series.findRound(Math.max(outlierMicros.last(), transactionMicros));
             // The cluster time may take years to reach such a transaction again.
             return laterRound == null && followsClockStep ? series.rounds().getLast() : laterRound;
         }

@@ -153,7 +153,12 @@ final class CutSelector {
     }
 
     long selectSchemaVersion(Schema prefixSchema) {
-        return Math.max(prefixSchemaVersion, schemaSelector.selectVersion(prefixSchema, selectedMicros));
+        long version = schemaSelector.selectVersion(prefixSchema, selectedMicros);
+        if (hasLaterTransaction() && version != schemaSelector.selectVersion(prefixSchema, getMaxBoundMicros())) {
+            throw BackupException.createInvalid(
+                    "a logged batch that ran at that time depends on one that follows a later column drop; choose an earlier time");
+        }
+        return Math.max(prefixSchemaVersion, version);
     }
 
     RangeCut createCut(List<ArchiveSegment> chain, ArchiveSegment lastSegment, long schemaVersion) {
@@ -178,6 +183,16 @@ final class CutSelector {
         return task.outlierMicros() != null && transactionMicros > task.timeMicros() + MAX_PREPARE_DELAY_MICROS;
     }
 
+    /** No entry after the prefix raises the transaction bound above this time. */
+    private long getMaxBoundMicros() {
+        return Math.max(task.timeMicros(), task.transactionMicros());
+    }
+
+    /** Returns whether a part that was requested by its exact time was sent after the requested time. */
+    private boolean hasLaterTransaction() {
+        return selectedMicros > getMaxBoundMicros() && !task.followsClockStep();
+    }
+
     private boolean mayPrecedePrepare(long timeMicros) {
         return timeMicros <= selectedMicros + MAX_PREPARE_DELAY_MICROS;
     }
@@ -188,8 +203,7 @@ final class CutSelector {
                 || (mayPrecedePrepare(arrivalMicros)
                         && entryRows.stream().anyMatch(row -> selectedPartitionHashes.contains(row.partitionHash())));
         if (isRequired
-                && isOutlier(selectedMicros)
-                && !task.followsClockStep()
+                && hasLaterTransaction()
                 && arrivalMicros > task.timeMicros() + MAX_PREPARE_DELAY_MICROS
                 && listDeleteSteps().allMatch(step -> step.oldRemainders().isEmpty())) {
             throw BackupException.createInvalid("a logged batch that ran at that time follows a write of "
@@ -224,7 +238,11 @@ final class CutSelector {
     }
 
     private void selectPart(TransactionPart part) {
-        addTransaction(part.transactionMicros());
+        if (task.outlierMicros() != null && part.transactionMicros() > getMaxBoundMicros()) {
+            addOutlier(part.transactionMicros());
+        } else {
+            addTransaction(part.transactionMicros());
+        }
         if (isRequested(part.transactionMicros())) {
             selectedMicros = Math.max(selectedMicros, part.transactionMicros());
         }
@@ -237,10 +255,14 @@ final class CutSelector {
 
     private void addTransaction(long transactionMicros) {
         if (isOutlier(transactionMicros)) {
-            outlierMicros.add(transactionMicros);
-            RangeCut.checkOutlierCount(outlierMicros.size());
+            addOutlier(transactionMicros);
         } else {
             maxTransactionMicros = Math.max(maxTransactionMicros, transactionMicros);
         }
+    }
+
+    private void addOutlier(long transactionMicros) {
+        outlierMicros.add(transactionMicros);
+        RangeCut.checkOutlierCount(outlierMicros.size());
     }
 }

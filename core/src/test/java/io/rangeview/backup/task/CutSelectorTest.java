@@ -39,7 +39,7 @@ class CutSelectorTest {
     private static final long ROW_DIGEST_DELTA = 7;
 
     private final List<ArchiveSegment.Element> elements = new ArrayList<>();
-    private final SortedSet<Long> outlierMicros = new TreeSet<>();
+    private SortedSet<Long> outlierMicros = new TreeSet<>();
     private final Schema prefixSchema = new Schema(8, List.of(), List.of(Shipments.TABLE), 2);
     private boolean followsClockStep;
 
@@ -76,12 +76,44 @@ class CutSelectorTest {
         addEntry(LATE, new ArchivedChange.QueuedWrite(TIME), createRow(1, 1), createRow(1, 2));
         addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
 
-        assertThat(selectEntries().maxTransactionMicros()).isEqualTo(SOON);
+        assertThat(selectEntries().outlierMicros()).containsExactly(SOON);
+    }
+
+    @Test
+    void raisesNoBoundForLaterBatchThatSelectedWriteFollows() {
+        addEntry(SOON, new ArchivedChange.TransactionPart(SOON), createRow(2, 1));
+        addLaterBatchBeforeStalledPart();
+        outlierMicros.addAll(selectEntries().outlierMicros());
+
+        RangeCut cut = selectEntries();
+
+        assertThat(cut.maxTransactionMicros()).isEqualTo(TIME);
+        assertThat(cut.outlierMicros()).containsExactly(LATER_BATCH_MICROS);
+        assertThat(cut.laterIndexes()).containsExactly(2L, 3L, 5L);
+    }
+
+    @Test
+    void refusesTimeWhoseLaterBatchFollowsColumnDrop() {
+        addSchema(9, Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.DEPOT), SOON / 1000));
+        addLaterBatchBeforeStalledPart();
+        outlierMicros.add(LATER_BATCH_MICROS);
+
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a later column drop");
+    }
+
+    @Test
+    void refusesTimeWhoseLaterBatchFollowsWriteBeyondPrepareDelay() {
+        addEntry(TIME + 300_000, createRow(1, 2));
+        addEntry(LATE, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(1, 1));
+        outlierMicros.add(LATER_BATCH_MICROS);
+
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a write of 300 ms later");
     }
 
     @Test
     @ExpectedFailure(message = "[transaction bound of all ranges]")
-    void raisesNoBoundForLaterBatchThatSelectedWriteFollows() {
+    void raisesNoBoundForLaterBatchBeforeFeatureVersion7() {
+        outlierMicros = null;
         addLaterBatchBeforeStalledPart();
 
         assertThat(selectEntries().maxTransactionMicros())
