@@ -14,4 +14,4 @@ needs a new message, and so would not protect a cluster during its upgrade.
 
 **Tests.** `RetainedPartitionReadTest`. The simulation's transaction workload now reads two stops from one snapshot.
 
-**Cost.** Such a read waits for batches on other rows of its partition.
+**Cost.** Such a read waits for batches on other rows of its partition. A [later fix](in-read-beside-batch.md) removed that.

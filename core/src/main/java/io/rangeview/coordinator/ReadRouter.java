@@ -3,6 +3,7 @@ package io.rangeview.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.BucketMemory;
 import io.rangeview.coordinator.read.BucketMerger;
@@ -97,9 +98,17 @@ final class ReadRouter {
         int range = layout.getRange(RowKeys.getToken(keys.start()));
         ReadRequest rangeRead = request.withKeys(keys.intersect(RowKeys.getKeyRange(table.id(), layout, range)));
         CompletableFuture<@Nullable ReadResult> rangeResult = table.view() == null
-                ? readRange(table, rangeRead)
+                ? readRange(table, removeUnsupportedSubranges(rangeRead))
                 : readWithRetention(rangeRead, read -> readRange(table, read));
         return rangeResult.thenApply(result -> addLaterRanges(requireNonNull(result), rangeRead, keys));
+    }
+
+    /** Before {@link FeatureVersions#CORRECTED_APPLY}, a replica may return the rows of a reversed read with subranges in ascending order. */
+    private ReadRequest removeUnsupportedSubranges(ReadRequest request) {
+        return request.isReversed()
+                        && metadataService.getMetadata().features().activeVersion() < FeatureVersions.CORRECTED_APPLY
+                ? request.withSubranges(List.of())
+                : request;
     }
 
     void releaseSnapshots(List<SnapshotId> snapshotIds) {

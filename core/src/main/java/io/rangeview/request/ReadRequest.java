@@ -29,7 +29,8 @@ import java.util.List;
  * @param uncertaintySeconds how far the true time may be after {@code nowSeconds}. A read that depends on an expiry in between is refused
  * @param retention after which results a view read keeps its snapshots
  * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
- * @param subranges unless empty, a forward read skips the keys outside these. They are ascending and disjoint, and in a view they have one token
+ * @param subranges unless empty, a forward read skips the keys outside these. They are ascending and disjoint, and in a view they have one token.
+ *     See {@link #listsSnapshotKeys} for their meaning in a reversed read
  */
 public record ReadRequest(
         int tableId,
@@ -129,6 +130,14 @@ public record ReadRequest(
     public boolean isScan() {
         int commonLength = Arrays.mismatch(keys.start(), keys.end());
         return commonLength >= 0 && commonLength < RowKeys.TOKEN_PREFIX_BYTES;
+    }
+
+    /**
+     * Returns whether {@link #subranges} are all keys that this and later reads of a base partition take from its snapshot. One of
+     * them is then {@link #keys}, so they do not restrict this read.
+     */
+    public boolean listsSnapshotKeys() {
+        return retention == SnapshotRetention.ALWAYS && subranges.size() > 1 && subranges.contains(keys);
     }
 
     /** Returns the requested keys from {@code key} on, in the order of the read. */

@@ -20,6 +20,11 @@ import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.UnprovenExpiryException;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +40,9 @@ public record BaseReader(
         ReadThrottle readThrottle,
         RetainedSnapshots retainedSnapshots,
         Supplier<ClusterMetadata> metadata) {
+    /** How many rows {@link #mayMeetExpiry} reads, besides one for each key range. */
+    private static final int MAX_PROBED_ROWS = 1000;
+
     /**
      * @param result null if the read must start again: a write has passed a batch for which it did not wait, or it has met an expiry
      * @param unprovenExpirySeconds that expiry in its {@link ExpiryWindow}, or 0
@@ -46,7 +54,7 @@ public record BaseReader(
      * What a read has waited for.
      *
      * @param startIndex the applied index at its arrival
-     * @param isLocked whether keys that only a later request reads have an intent that has not ended
+     * @param isLocked whether keys that only a later request reads may have an intent that has not ended
      * @param hasDueExpiry whether some row of the range may expire within {@code window}
      */
     private record ReadStart(
@@ -91,6 +99,12 @@ public record BaseReader(
         replica.confirmRead(request.keys(), refusal -> {
             if (refusal != null) {
                 callback.accept(refusal);
+            } else if (request.listsSnapshotKeys()) {
+                confirmLaterKeys(
+                        replica,
+                        request,
+                        () -> reader.accept(keys -> !containsKeys(request.subranges(), keys)),
+                        callback);
             } else if (request.retention().isUnconditional()) {
                 replica.awaitRecentIntents(getReadableKeys(request), reader);
             } else {
@@ -99,7 +113,64 @@ public record BaseReader(
         });
     }
 
-    /** Returns the keys of {@code request}, and those that later requests can read from its snapshot. */
+    /** Waits for the current intents on the keys that {@code request} lists for later reads, and then calls one of the callbacks. */
+    private static void confirmLaterKeys(
+            BaseReplica replica, ReadRequest request, Runnable successCallback, Consumer<Reply> refusalCallback) {
+        List<KeyRange> lockedRanges = replica.getIntents()
+                .listLockedRanges(request.subranges().stream()
+                        .filter(keys -> !keys.equals(request.keys()))
+                        .toList());
+        if (lockedRanges.isEmpty()) {
+            successCallback.run();
+            return;
+        }
+        AtomicInteger pendingCount = new AtomicInteger(lockedRanges.size());
+        for (KeyRange keys : lockedRanges) {
+            replica.confirmRead(keys, refusal -> {
+                if (refusal == null) {
+                    if (pendingCount.decrementAndGet() == 0) {
+                        successCallback.run();
+                    }
+                } else if (pendingCount.getAndSet(0) > 0) {
+                    refusalCallback.accept(refusal);
+                }
+            });
+        }
+    }
+
+    /** Returns whether one of the ascending {@code keyRanges} contains all of {@code keys}. */
+    private static boolean containsKeys(List<KeyRange> keyRanges, KeyRange keys) {
+        int index = Collections.binarySearch(
+                keyRanges, keys, Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
+        int floorIndex = index >= 0 ? index : -index - 2;
+        return floorIndex >= 0 && keyRanges.get(floorIndex).intersect(keys).equals(keys);
+    }
+
+    /**
+     * Returns whether a later read of {@code snapshot} may depend on an expiry in its window.
+     *
+     * @throws UnprovenExpiryException if one does
+     */
+    private static boolean mayMeetExpiry(
+            SnapshotState state, StoreReader snapshot, ReadRequest request, ReadThrottle.Read read) {
+        if (!request.listsSnapshotKeys()) {
+            return true;
+        }
+        List<KeyRange> keyRanges = request.subranges();
+        ReadRequest probe = new ReadRequest(
+                        request.tableId(),
+                        request.schemaVersion(),
+                        keyRanges.getFirst().withEnd(keyRanges.getLast().end()),
+                        false,
+                        request.selectors(),
+                        keyRanges.size() + MAX_PROBED_ROWS,
+                        request.isSerial())
+                .withSubranges(keyRanges);
+        return !read.probeRows(
+                state.deleteMask().apply(snapshot), state.window().applyTo(probe));
+    }
+
+    /** Returns the keys of {@code request}, and those that later requests can read from its snapshot if it does not list them. */
     private static KeyRange getReadableKeys(ReadRequest request) {
         if (!request.retention().isUnconditional() || request.isScan()) {
             return request.keys();
@@ -189,7 +260,9 @@ public record BaseReader(
         StoreSnapshot snapshot = replica.getStore().openSnapshot();
         ViewSnapshot retainedSnapshot = null;
         try {
-            if (replica.hasPassedPartAfter(start.startIndex(), getReadableKeys(request))) {
+            List<KeyRange> keyRanges =
+                    request.listsSnapshotKeys() ? request.subranges() : List.of(getReadableKeys(request));
+            if (keyRanges.stream().anyMatch(keys -> replica.hasPassedPartAfter(start.startIndex(), keys))) {
                 return new ReadOutcome(null, null, 0);
             }
             SnapshotState state = new SnapshotState(
@@ -201,7 +274,7 @@ public record BaseReader(
                     start.isLocked());
             ReadResult result = state.readRows(snapshot, false, request, read);
             if (request.requiresRetention(result) && !RowReader.endsBetweenPartitions(request, result)) {
-                if (start.hasDueExpiry()) {
+                if (start.hasDueExpiry() && mayMeetExpiry(state, snapshot, request, read)) {
                     // A later request that met that expiry would have to restart its whole page.
                     return new ReadOutcome(null, null, start.window().nowSeconds());
                 }

@@ -109,6 +109,13 @@ public final class ReadThrottle {
                     request.retention() != SnapshotRetention.NEVER && RowReader.isForwardScan(request));
         }
 
+        /** Reads and discards the first rows of {@code request}, and returns whether no keys remain. */
+        public boolean probeRows(StoreReader snapshot, ReadRequest request) {
+            ReadResult result =
+                    RowReader.readRows(snapshot, request, List.of(), new ByteWriter(), null, this::reserveResultBytes);
+            return result.remainingKeys() == null;
+        }
+
         private ReadResult readRows(
                 StoreReader snapshot, ReadRequest request, List<String> warnings, boolean prefersWholePartitions) {
             ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);

@@ -70,7 +70,7 @@ public final class RowReader {
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;
-        try (StoreIterator iterator = request.subranges().isEmpty()
+        try (StoreIterator iterator = request.subranges().isEmpty() || request.isReversed()
                 ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
                 : new SubrangeIterator(snapshot, request)) {
             while (iterator.next()) {

@@ -219,6 +219,14 @@ public final class IntentMonitor {
         });
     }
 
+    /** Returns, for each current intent that locks any of {@code keyRanges}, the first of them that it locks, without duplicates. */
+    public List<KeyRange> listLockedRanges(List<KeyRange> keyRanges) {
+        return table.getIntents().stream()
+                .flatMap(intent -> keyRanges.stream().filter(keys -> blocksRead(intent, keys)).findFirst().stream())
+                .distinct()
+                .toList();
+    }
+
     private static boolean blocksRead(Intent intent, KeyRange keys) {
         return intent.getStage() != Stage.DELETING && intent.locks().overlapsRead(keys);
     }

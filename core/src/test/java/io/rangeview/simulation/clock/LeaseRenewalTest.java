@@ -8,12 +8,16 @@ import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -187,6 +191,35 @@ final class LeaseRenewalTest {
         assertThat(wasHidden && cluster.callNode(0, _ -> renewal).isApplied())
                 .as("renewal of a hidden lease")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void readOfAKeyListWaitsOnlyForExpiriesOfItsKeys(int expiringStop, boolean isDelayed) {
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, List.of(createLease(expiringStop, 1)));
+        advanceToMillisOfSecond(900);
+        List<KeyRange> keyRanges = IntStream.of(1, 3)
+                .mapToObj(stop ->
+                        KeyRange.ofPrefix(RowKeys.encodeRowKey(Shipments.TABLE, KEY, List.of(Values.encodeInt(stop)))))
+                .toList();
+        ReadRequest request = cluster.createScan(0, Shipments.TABLE)
+                .withKeys(keyRanges.getFirst())
+                .withSubranges(keyRanges)
+                .withSnapshots(SnapshotRetention.ALWAYS, List.of());
+
+        CompletableFuture<ReadResult> read = cluster.callNode(
+                0, node -> CompletableFuture.completedFuture(node.getDatabase().read(request)));
+        cluster.runFor(Duration.ofMillis(50));
+
+        assertThat(!read.isDone()).as("delay of the first read").isEqualTo(isDelayed);
+        ReadRequest laterRequest = request.withKeys(keyRanges.getLast())
+                .withSubranges(List.of())
+                .withSnapshots(
+                        SnapshotRetention.NEVER, cluster.callNode(0, _ -> read).snapshotIds());
+        assertThat(cluster.callNode(0, node -> node.getDatabase().read(laterRequest))
+                        .rowCount())
+                .isZero();
     }
 
     private CompletableFuture<ConditionalBatchResult> startBatch(RowOperation operation) {

@@ -332,12 +332,15 @@ final class TransactionClients {
                         TransactionTables.getStopKeys(table, row.route(), row.stop(), row.stop() + 1)))
                 .toList();
         long startNanos = simulator.getNowNanos();
+        List<KeyRange> snapshotKeys = requests.stream().map(ReadRequest::keys).toList();
         String description = "read of two stops of " + table.name() + " through " + machine;
         clients.send(
                 machine,
                 table.id(),
                 description,
-                database -> database.read(requests.getFirst().withSnapshots(SnapshotRetention.ALWAYS, List.of()))
+                database -> database.read(requests.getFirst()
+                                .withSnapshots(SnapshotRetention.ALWAYS, List.of())
+                                .withSubranges(snapshotKeys))
                         .thenCompose(first -> database.read(
                                         requests.getLast().withSnapshots(SnapshotRetention.NEVER, first.snapshotIds()))
                                 .whenComplete((_, _) -> database.releaseSnapshots(first.snapshotIds()))

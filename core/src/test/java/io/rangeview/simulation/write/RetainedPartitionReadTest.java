@@ -17,7 +17,6 @@ import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -69,12 +68,42 @@ final class RetainedPartitionReadTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[read of another row]")
     void stalledBatchDoesNotDelayTheReadOfAnotherRow() {
-        CompletableFuture<ReadResult> read = startRead(remoteId, 1, List.of());
+        CompletableFuture<ReadResult> read = startFirstRead(LOCKED_STOP + 1);
         cluster.runFor(Duration.ofMillis(200));
 
         assertThat(read).as("read of another row").isCompleted();
+    }
+
+    @Test
+    void readThatListsALockedRowWaitsForTheStalledBatch() {
+        CompletableFuture<ReadResult> read = startFirstRead(LOCKED_STOP);
+        cluster.runFor(Duration.ofMillis(600));
+        assertThat(read).isNotDone();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+
+        List<SnapshotId> snapshotIds = cluster.waitFor(read).snapshotIds();
+
+        assertThat(cluster.waitFor(startRead(remoteId, LOCKED_STOP, snapshotIds))
+                        .rowCount())
+                .isOne();
+    }
+
+    @Test
+    void snapshotRefusesKeysThatItsFirstReadDidNotList() {
+        List<SnapshotId> snapshotIds =
+                cluster.waitFor(startFirstRead(LOCKED_STOP + 1)).snapshotIds();
+
+        assertThatThrownBy(() -> cluster.waitFor(startRead(remoteId, LOCKED_STOP, snapshotIds)))
+                .hasMessageContaining("has locked rows");
+    }
+
+    /** Reads stop 1, and lists {@code laterStop} for the next read. */
+    private CompletableFuture<ReadResult> startFirstRead(int laterStop) {
+        ReadRequest request = createRequest(remoteId, 1, List.of());
+        List<KeyRange> keyRanges = List.of(
+                request.keys(), createRequest(remoteId, laterStop, List.of()).keys());
+        return cluster.call(coordinator, node -> node.getDatabase().read(request.withSubranges(keyRanges)));
     }
 
     private CompletableFuture<ReadResult> startReads(int laterStop) {
@@ -85,12 +114,16 @@ final class RetainedPartitionReadTest {
     }
 
     private CompletableFuture<ReadResult> startRead(int id, int stop, List<SnapshotId> snapshotIds) {
+        ReadRequest request = createRequest(id, stop, snapshotIds);
+        return cluster.call(coordinator, node -> node.getDatabase().read(request));
+    }
+
+    private ReadRequest createRequest(int id, int stop, List<SnapshotId> snapshotIds) {
         byte[] key =
                 RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(id)), List.of(Values.encodeInt(stop)));
-        ReadRequest request = new ReadRequest(
+        return new ReadRequest(
                         Shipments.TABLE.id(), getSchemaVersion(), KeyRange.ofPrefix(key), false, List.of(), 10, false)
                 .withSnapshots(SnapshotRetention.ALWAYS, snapshotIds);
-        return cluster.call(coordinator, node -> node.getDatabase().read(request));
     }
 
     private PartitionWrite createPart(int id) {

@@ -11,6 +11,9 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.read.ReferencingResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +40,9 @@ final class RangeScanner {
 
     /** The byte limits of a window's reads add up to this, which leaves room for results far above their predicted size. */
     private static final int MAX_READ_AHEAD_BYTES = 8 * READ_AHEAD_BYTES;
+
+    /** Beyond this size, a request lists the later key ranges of its partition as one range. */
+    private static final int MAX_LISTED_KEY_BYTES = 256 << 10;
 
     /** Well below the time after which a replica closes an unused snapshot. */
     private static final long MAX_READ_AHEAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -289,12 +295,39 @@ final class RangeScanner {
 
     private PendingRead startRead(ScanPosition position, List<SnapshotId> readSnapshotIds, boolean isReadAhead) {
         ReadRequest request = createRequest(position, readSnapshotIds);
+        if (isBaseTable
+                && readSnapshotIds.isEmpty()
+                && !request.isScan()
+                && sharesSnapshots(position.rangeIndex(), position.rangeIndex() + 1)) {
+            request = request.withSubranges(listSnapshotKeys(position));
+        }
         long startNanos = getNowNanos();
         boolean isHeld = isReadAhead && !pendingReads.isEmpty();
         CompletableFuture<ReadResult> future =
                 source.snapshots().readRows(isHeld ? limitResultBytes(request) : request);
         return new PendingRead(
                 position, isHeld ? holdResult(position, future) : future, isReadAhead, false, isHeld, startNanos);
+    }
+
+    /** Returns the unread key ranges of the partition at {@code position} in ascending order. The replica waits only for their locks and expiries. */
+    private List<KeyRange> listSnapshotKeys(ScanPosition position) {
+        Comparator<KeyRange> order = Comparator.comparing(KeyRange::start, Arrays::compareUnsigned);
+        List<KeyRange> keyRanges = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = position.rangeIndex() + 1; sharesSnapshots(position.rangeIndex(), index); index++) {
+            KeyRange keys = ranges.get(index);
+            keyRanges.add(keys);
+            byteCount += keys.start().length + keys.end().length;
+        }
+        if (byteCount > MAX_LISTED_KEY_BYTES) {
+            keyRanges.sort(order);
+            KeyRange span = keyRanges.getFirst().withEnd(keyRanges.getLast().end());
+            keyRanges.clear();
+            keyRanges.add(span);
+        }
+        keyRanges.add(position.remainingKeys());
+        keyRanges.sort(order);
+        return keyRanges;
     }
 
     private PendingRead startChainedRead(ScanPosition position) {
