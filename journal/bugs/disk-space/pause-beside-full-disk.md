@@ -17,3 +17,6 @@ has later entries, or a voter has disconnected.
 **Cost.** Writes resume some seconds after the return, and the full node catches up within its reserve for that.
 
 **Open.** A node that has lost its reserve too cannot catch up, so the range still waits for space if that node is far behind. `writesResumeBesideANodeWithoutItsReserve` is expected to fail.
+
+**Also open,** found by another independent model tester: the full node spends its reserve itself if its backlog is larger. With 53 MiB free and 250 MiB of backlog, a pause of 8 s left two of four ranges
+without writes until space was freed, as in 0.4.0. It ends in the state of `writesResumeBesideANodeWithoutItsReserve`.

@@ -31,6 +31,8 @@ client that has raised its timeout.
 | After a pause of 9.5 s, 19 to 25 of 400 reads exceeded a timeout of 30 s | A hold lasted for 300 further requests | The guard follows the order of the driver's free ids, and holds a response only around its id's turn |
 | After the client's clock stepped back by 15 s, half of its reads timed out, and some were wrong | Its timestamps stood still, which looked like a delay | Steps of a few microseconds reset the clock's offset |
 | Partitions of 4 s gave thousands of wrong results | A response of 8 s could be retransmitted for 8 s more | `TCP_USER_TIMEOUT` follows the age of the responses |
+| After a pause of 11 s, a callback of 1 s gave up to 41 wrong results | 0.3 s without a request counted as idle | Once a timeout has been seen, that takes 2 s. Pauses without such a callback have also given wrong results, whose cause is not known |
+| A callback of 12 s closed the connection, under a timeout of 60 s | `TCP_USER_TIMEOUT` also covers a full receive window | **Not fixed** |
 | Over a link of 8 Mbit/s, 735 of 1,362 results were wrong, as in 0.4.0 | Timely responses waited in queues | **Not fixed.** Counting the time since the queue was empty left 582 wrong, and its measured speed 390. Adding the kernel's round trip left 254, and was removed |
 
 **Still open.** The driver can time out with a timely response unread in its socket, or with the request still in its own queue. The node gets the same bytes as from a client that has read

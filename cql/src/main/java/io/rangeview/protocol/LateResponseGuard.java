@@ -271,7 +271,11 @@ final class LateResponseGuard {
     private void checkHeldResponses() {
         isCheckScheduled = false;
         idleCheckCount = channel.config().isAutoRead() ? idleCheckCount + 1 : 0;
-        boolean isIdle = idleCheckCount > REQUIRED_IDLE_CHECK_COUNT;
+        // A client whose requests have timed out may only be stalled, with more of them about to expire.
+        boolean isIdle = idleCheckCount
+                > (getObservedTimeoutNanos() == 0
+                        ? REQUIRED_IDLE_CHECK_COUNT
+                        : TIMER_DELAY_NANOS / CHECK_INTERVAL_NANOS);
         boolean hasNoBacklog = isIdle
                 || (channel.config().isAutoRead()
                         && latestRequest != null

@@ -106,6 +106,21 @@ final class LateResponseGuardTest {
     }
 
     @Test
+    void takesNoShortStallForIdlenessAfterATimeout() {
+        FrameHeader request = sendRequest(0, 0);
+        IntStream.range(1, 512).forEach(streamId -> sendRequest(streamId, 0));
+        advanceMillis(11_000);
+        sendRequest(1, 0);
+        advanceMillis(3_000);
+        answerRequest(request, "late");
+
+        advanceMillis(1_900);
+        assertThat(writtenResponses).isEmpty();
+        advanceMillis(300);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
     void answersASteadyClientLongBeforeTheTurnOfTheId() {
         FrameHeader request = sendRequest(0, 0);
         sendAnsweredRequests(200, 50);
