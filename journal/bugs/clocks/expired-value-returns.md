@@ -8,17 +8,20 @@ of 92.
 **Cause.** A read used a second that not every condition had reached. It raised its time to that of its snapshot, after it had waited only for the intents of
 its start. And it took that time from the coordinator, while a condition takes the leader's.
 
-**Fix.** Two certain cluster times differ by at most `ClusterClock.MAX_SKEW_MICROS`, 150 ms. A base read may hide a value only if it began that long after the
-expiry, and show it only if it began that long before, in a snapshot of an earlier second. If it meets an expiry in between, it starts again after that window
-(`ExpiryWindow`). A view read likewise needs a proof from 150 ms after the expiry, and at `SERIAL` it also waits for an expiry of the next 150 ms.
+**Fix.** Every internode message carries the latest second that its sender has used for an expiry, and the recipient uses no earlier one
+(`ClusterClock.getCausalTimeMicros`). A read hides a value only if its confirmation or proof began in that second or later, so the leader and a majority have it.
+It shows a value only by its time after the answer. If it meets an expiry in between, it starts again at once (`ExpiryWindow`).
+The second travels in a keep-alive frame, whose payload 0.4.0 ignores, at most once a second on each connection.
 
-**Rejected.** Returning the leader's time with the read index changes a Raft message, and still needs a time that is monotonic across leaders. Making only
-conditions wait leaves two reads that disagree. Treating the window as an uncertain time would delay every `ttl()`. The first test of the batch passed without
+**Failed attempt.** The first fix assumed that cluster times differ by at most 150 ms, and made reads near an expiry wait for up to 300 ms. Clocks that stop for
+half a second exceed that, as does the tolerated drift during a round of votes among 60 nodes. It also left out the later pages of a view.
+
+**Rejected.** Hiding a value only after a log entry of its second needs an entry each second in every range, and a proof of a view would have to carry that time for each range.
+Raising the cluster time itself would hide a pause from `PauseGuard`. Making only conditions wait leaves two reads that disagree. The first test of the batch passed without
 the fix, because the renewal overtook the batches for which the reads waited.
 
-**Tests.** `LeaseRenewalTest.readAndConditionAgreeOnAnExpiryAlthoughTheirClocksDiffer` and `readHidesNoLeaseThatABatchInABusyRowRenews`.
+**Tests.** `LeaseRenewalTest`, `CausalTimeTest`, and the simulation's workload `expiries`, which now checks renewals under stepped clocks too.
 
-**Cost.** A read of a value within 150 ms of its expiry waits for up to 300 ms. So does, around the start of each second, a page that needs several reads of a
-partition in a range with a due expiry, or that retains a snapshot of a view with recent expiries. `ttl()` falls 150 ms early.
+**Cost.** A value expires by the fastest cluster time, and a slower leader gives its entries one time until it has caught up.
 
-**What remains.** The rule assumes that skew. While clocks differ by more, or a node's time is uncertain, a read uses the coordinator's time as before.
+**Limits.** A node ignores a second that is over 2 s ahead, because such clocks disagree, and the rules for pauses and uncertain times apply. A node of 0.4.0 passes on no second.

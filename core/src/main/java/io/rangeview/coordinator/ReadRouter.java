@@ -73,7 +73,7 @@ final class ReadRouter {
     private CompletableFuture<ReadResult> readWhenSynchronized(ReadRequest plannedRequest, int remainingPollCount) {
         if (clock.isSynchronized()) {
             return readFirstRange(plannedRequest
-                    .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros()))
+                    .withNowSeconds(clock.getCausalSeconds())
                     .withUncertainty(clock.getUncertaintySeconds()));
         }
         if (remainingPollCount == 0) {

@@ -26,9 +26,6 @@ public final class ClusterClock {
     /** Clocks that are further apart than this disagree. */
     public static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    /** How far apart two nodes' cluster times can be while they are certain: a round of votes at the highest tolerated drift. */
-    public static final long MAX_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(150);
-
     /**
      * The pause that a node assumes if no other clock confirms its time. It is the default {@code max_staleness} and the default
      * role lease, so that it ends both.
@@ -40,6 +37,7 @@ public final class ClusterClock {
     private static final int MAX_PAUSE_COUNT = 8;
 
     private final Clock localClock;
+    private final ReachedSeconds reachedSeconds;
     private volatile List<Pause> pauses = List.of();
     private volatile Supplier<CompletableFuture<OptionalLong>> peerTimeSource =
             () -> CompletableFuture.completedFuture(OptionalLong.empty());
@@ -55,6 +53,7 @@ public final class ClusterClock {
 
     public ClusterClock(Clock localClock) {
         this.localClock = localClock;
+        this.reachedSeconds = new ReachedSeconds(localClock);
     }
 
     /** Returns whether {@link #getTimeMicros} may decide an expiry or be stored. */
@@ -84,20 +83,49 @@ public final class ClusterClock {
         return Math.ceilDiv(getUncertaintyMicros(), TimeUnit.SECONDS.toMicros(1));
     }
 
-    /** Returns whether the time is certain, and another node's time of {@code seconds} is at most {@link #MAX_SKEW_MICROS} ahead of it. */
-    public boolean isWithinSkewOf(long seconds) {
-        return isSynchronized() && getUncertaintyMicros() == 0 && seconds <= computeLatestSeconds();
+    /**
+     * Returns the time that decides expiries: {@link #getTimeMicros}, or the start of a later second that this node or a peer has
+     * already used. Every later message of this node carries that second.
+     */
+    public long getCausalTimeMicros() {
+        long timeMicros = getTimeMicros();
+        reachSecondOf(timeMicros);
+        return Math.max(timeMicros, TimeUnit.SECONDS.toMicros(reachedSeconds.getSeconds()));
     }
 
-    /** Returns the latest second that any node's time can have reached. */
-    public long computeLatestSeconds() {
-        return TimeUnit.MICROSECONDS.toSeconds(getTimeMicros() + MAX_SKEW_MICROS);
+    /** Makes all later messages of this node carry the current second. */
+    public void reachCurrentSecond() {
+        reachSecondOf(getTimeMicros());
     }
 
-    /** Returns how long it takes until every node's time has reached {@code seconds}, which is at most {@link #computeLatestSeconds}. */
-    public long computeSkewDelayNanos(long seconds) {
-        long delayMicros = TimeUnit.SECONDS.toMicros(seconds) + MAX_SKEW_MICROS - getTimeMicros();
-        return TimeUnit.MICROSECONDS.toNanos(Math.clamp(delayMicros, 0, 2 * MAX_SKEW_MICROS));
+    private void reachSecondOf(long timeMicros) {
+        long seconds = TimeUnit.MICROSECONDS.toSeconds(timeMicros);
+        long lastSeconds = reachedSeconds.getSeconds();
+        if (hasAgreement() && (lastSeconds < seconds || lastSeconds > ReachedSeconds.computeMaxSeconds(timeMicros))) {
+            reachedSeconds.addSeconds(seconds, this);
+        }
+    }
+
+    /** Returns the second of {@link #getCausalTimeMicros}. */
+    public long getCausalSeconds() {
+        return TimeUnit.MICROSECONDS.toSeconds(getCausalTimeMicros());
+    }
+
+    /** Returns the second that a transport passes to the {@link #addPeerSeconds} of a message's recipient, before that message. */
+    public long getReachedSeconds() {
+        return reachedSeconds.getSeconds();
+    }
+
+    /** Returns the second that the messages of {@code monotonicNanos} carried, unless that time is too long ago. */
+    public OptionalLong findReachedSecondsAt(long monotonicNanos) {
+        return reachedSeconds.findSecondsAt(monotonicNanos);
+    }
+
+    /** Takes a peer's {@link #getReachedSeconds}, unless that disagrees with this clock. */
+    public void addPeerSeconds(long seconds) {
+        if (hasAgreement() && seconds > reachedSeconds.getSeconds()) {
+            reachedSeconds.addSeconds(seconds, this);
+        }
     }
 
     /** Returns how far the local wall clock is ahead of the cluster time. */

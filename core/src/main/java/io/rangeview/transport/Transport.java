@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * and it calls handlers and listeners on that loop, never inside {@link #send}.
  *
  * <p>All messages sent to one node in one turn of the loop travel in one write. A connection delivers in order, but
- * users must tolerate loss, duplication and delay. A node may send to itself.
+ * users must tolerate loss, duplication and delay. A node may send to itself. Before a message is handled, the recipient's clock gets the
+ * {@link io.rangeview.runtime.ClusterClock#getReachedSeconds} that the sender had when it sent that message.
  *
  * <p>There are three classes of traffic. Bulk messages ({@link #sendBulk}) have a queue and a byte limit of their own, and
  * neither displace nor delay the others. Those share a queue, of which the last part is reserved for control channels

@@ -33,7 +33,7 @@ public final class SimulatedTransport implements Transport {
 
     private static final long NANOS_PER_BYTE = 2;
 
-    private record Message(Channel channel, byte[] bytes) {}
+    private record Message(Channel channel, byte[] bytes, long reachedSeconds) {}
 
     /** This transport's end of a connection. */
     private final class Endpoint {
@@ -97,7 +97,7 @@ public final class SimulatedTransport implements Transport {
         simulator.addToTrace(Arrays.hashCode(bytes));
         if (nodeId == shard.nodeId()) {
             if (!network.isBlocked(channel)) {
-                process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes)));
+                process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes, 0)));
             }
             return;
         }
@@ -117,7 +117,7 @@ public final class SimulatedTransport implements Transport {
                 transmit(endpoint);
             });
         }
-        endpoint.outgoing.add(new Message(channel, bytes));
+        endpoint.outgoing.add(new Message(channel, bytes, shard.clusterClock().getReachedSeconds()));
         endpoint.queuedBytes += bytes.length;
     }
 
@@ -218,7 +218,7 @@ public final class SimulatedTransport implements Transport {
     /** Passes {@code bytes} to their handler as a message of {@code senderId}, and returns whether they were decoded. */
     public boolean injectMessage(long senderId, Channel channel, byte[] bytes) {
         try {
-            dispatch(senderId, new Message(channel, bytes));
+            dispatch(senderId, new Message(channel, bytes, 0));
             return true;
         } catch (DecodingException exception) {
             return false;
@@ -350,7 +350,7 @@ public final class SimulatedTransport implements Transport {
         for (Message message : messages) {
             if (network.drawDuplication()) {
                 List<Message> duplicate =
-                        List.of(new Message(message.channel(), message.bytes().clone()));
+                        List.of(new Message(message.channel(), message.bytes().clone(), message.reachedSeconds()));
                 long extraNanos = simulator.drawDelayNanos(10_000, 2_000_000_000);
                 other.process.schedule(delayNanos + extraNanos, () -> other.receive(endpoint.remote, duplicate));
             }
@@ -380,6 +380,7 @@ public final class SimulatedTransport implements Transport {
 
     /** Overwrites the bytes afterwards, as a reused socket buffer would, to expose a handler that keeps them. */
     private void dispatch(long senderId, Message message) {
+        shard.clusterClock().addPeerSeconds(message.reachedSeconds());
         MessageHandler handler = handlers.get(message.channel());
         if (handler != null) {
             handler.handleMessage(senderId, new ByteReader(message.bytes()));

@@ -21,6 +21,12 @@
  * now() in a write                the driver timestamp if it fits, otherwise refused      WriteTimeSource
  * </pre>
  *
+ * <h2>Expiries</h2>
+ *
+ * Cluster times that agree can still differ by a second or two. So reads and log entries use the <em>causal time</em>: every message
+ * carries the latest second that its sender has used, and the recipient uses no earlier one from then on. A read hides a value only
+ * once its confirmation or proof has carried that second to the leader and a majority, from which every later read and leader learns it.
+ *
  * <h2>Stopped clocks</h2>
  *
  * A view proof and a role lease are valid for a duration, so a node must rule out a pause before it uses one. It needs a second clock

@@ -43,22 +43,19 @@ public record BaseReader(
     /** How many rows {@link #mayMeetExpiry} reads, besides one for each key range. */
     private static final int MAX_PROBED_ROWS = 1000;
 
-    /**
-     * @param result null if the read must start again: a write has passed a batch for which it did not wait, or it has met an expiry
-     * @param unprovenExpirySeconds that expiry in its {@link ExpiryWindow}, or 0
-     */
+    /** @param result null if the read must start again: a write has passed a batch for which it did not wait, or it has met an expiry */
     private record ReadOutcome(
-            @Nullable ReadResult result, @Nullable ViewSnapshot snapshot, long unprovenExpirySeconds) {}
+            @Nullable ReadResult result, @Nullable ViewSnapshot snapshot) {}
 
     /**
      * What a read has waited for.
      *
      * @param startIndex the applied index at its arrival
      * @param isLocked whether keys that only a later request reads may have an intent that has not ended
-     * @param hasDueExpiry whether some row of the range may expire within {@code window}
+     * @param nextExpirySeconds no row of the range expires earlier
      */
     private record ReadStart(
-            long startIndex, ExpiryWindow window, Predicate<KeyRange> isLocked, boolean hasDueExpiry) {}
+            long startIndex, ExpiryWindow window, Predicate<KeyRange> isLocked, long nextExpirySeconds) {}
 
     /** What all reads of one snapshot share. Its values expire at the time of the first. */
     private record SnapshotState(
@@ -87,14 +84,12 @@ public record BaseReader(
         long startIndex = replica.getAppliedIndex();
         ExpiryWindow window = ExpiryWindow.create(runtime.clusterClock(), request);
         Consumer<Predicate<KeyRange>> reader = isLocked -> {
-            boolean hasDueExpiry =
-                    !window.isEmpty() && replica.getPendingWork().nextExpirySeconds() <= window.nowSeconds();
-            submitRead(
-                    replica,
-                    request,
-                    new ReadStart(startIndex, window, isLocked, hasDueExpiry),
-                    deadlineNanos,
-                    callback);
+            ReadStart start = new ReadStart(
+                    startIndex,
+                    window.includeEarlierReads(runtime.clusterClock()),
+                    isLocked,
+                    replica.getPendingWork().nextExpirySeconds());
+            submitRead(replica, request, start, deadlineNanos, callback);
         };
         replica.confirmRead(request.keys(), refusal -> {
             if (refusal != null) {
@@ -191,12 +186,7 @@ public record BaseReader(
                 replica.reportDrift(outcome.driftCause());
             }
             ReadOutcome rows = outcome.value();
-            if (rows != null && rows.unprovenExpirySeconds() != 0) {
-                runtime.loop()
-                        .schedule(
-                                runtime.clusterClock().computeSkewDelayNanos(rows.unprovenExpirySeconds()),
-                                () -> readBase(replica, request, deadlineNanos, callback));
-            } else if (rows != null && rows.result() == null) {
+            if (rows != null && rows.result() == null) {
                 readBase(replica, request, deadlineNanos, callback);
             } else {
                 replica.confirmNoMissedUpdate(
@@ -263,7 +253,7 @@ public record BaseReader(
             List<KeyRange> keyRanges =
                     request.listsSnapshotKeys() ? request.subranges() : List.of(getReadableKeys(request));
             if (keyRanges.stream().anyMatch(keys -> replica.hasPassedPartAfter(start.startIndex(), keys))) {
-                return new ReadOutcome(null, null, 0);
+                return new ReadOutcome(null, null);
             }
             SnapshotState state = new SnapshotState(
                     replica,
@@ -274,9 +264,10 @@ public record BaseReader(
                     start.isLocked());
             ReadResult result = state.readRows(snapshot, false, request, read);
             if (request.requiresRetention(result) && !RowReader.endsBetweenPartitions(request, result)) {
-                if (start.hasDueExpiry() && mayMeetExpiry(state, snapshot, request, read)) {
+                if (state.window().mayContainExpiry(start.nextExpirySeconds())
+                        && mayMeetExpiry(state, snapshot, request, read)) {
                     // A later request that met that expiry would have to restart its whole page.
-                    return new ReadOutcome(null, null, start.window().nowSeconds());
+                    return new ReadOutcome(null, null);
                 }
                 retainedSnapshot = new ViewSnapshot(
                         snapshot,
@@ -284,9 +275,9 @@ public record BaseReader(
                                 request, replica.getKeyspace().getRowKeys(request.tableId())),
                         createPageReader(state));
             }
-            return new ReadOutcome(result, retainedSnapshot, 0);
-        } catch (UnprovenExpiryException expiry) {
-            return new ReadOutcome(null, null, expiry.getExpirySeconds());
+            return new ReadOutcome(result, retainedSnapshot);
+        } catch (UnprovenExpiryException _) {
+            return new ReadOutcome(null, null);
         } finally {
             if (retainedSnapshot == null) {
                 snapshot.close();

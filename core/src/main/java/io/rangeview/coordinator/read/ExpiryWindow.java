@@ -1,28 +1,34 @@
 package io.rangeview.coordinator.read;
 
-import static io.rangeview.runtime.ClusterClock.MAX_SKEW_MICROS;
-
 import io.rangeview.request.ReadRequest;
 import io.rangeview.runtime.ClusterClock;
-import java.util.concurrent.TimeUnit;
 
 /**
- * The expiries that a base read must not depend on. Up to {@code provenSeconds}, every node's time had passed when the read began, so
- * it waits for each condition that can still find such a value live. After {@code nowSeconds}, no node has seen a value expire. A read
- * that meets an expiry in between starts again later. So once a value was seen as expired, no read or condition finds it live.
+ * The expiries that a base read must not depend on. The confirmation of its freshness has carried {@code provenSeconds} to the leader
+ * and a majority, so it has waited for each condition that can still find a value of that second live. No earlier read has seen a
+ * value expire after {@code nowSeconds}. A read that meets an expiry in between starts again. So once a value was seen as expired, no
+ * read or condition finds it live.
  */
 record ExpiryWindow(long provenSeconds, long nowSeconds) {
     /** Call this before the read confirms its freshness. Clocks that disagree leave the decision to the time of {@code request}. */
     static ExpiryWindow create(ClusterClock clock, ReadRequest request) {
-        return request.uncertaintySeconds() == 0 && clock.isWithinSkewOf(request.nowSeconds())
-                ? new ExpiryWindow(
-                        TimeUnit.MICROSECONDS.toSeconds(clock.getTimeMicros() - MAX_SKEW_MICROS),
-                        clock.computeLatestSeconds())
+        long seconds = clock.getCausalSeconds();
+        return request.uncertaintySeconds() == 0
+                        && clock.isSynchronized()
+                        && clock.getUncertaintyMicros() == 0
+                        && request.nowSeconds() <= seconds
+                ? new ExpiryWindow(seconds, seconds)
                 : new ExpiryWindow(Long.MAX_VALUE, request.nowSeconds());
     }
 
-    boolean isEmpty() {
-        return provenSeconds >= nowSeconds;
+    /** Call this after that confirmation, whose answer has carried the second of every earlier read. */
+    ExpiryWindow includeEarlierReads(ClusterClock clock) {
+        return provenSeconds == Long.MAX_VALUE ? this : withNowSeconds(clock.getCausalSeconds());
+    }
+
+    /** Returns whether a range whose first expiry is at {@code nextExpirySeconds} may have one in this window. */
+    boolean mayContainExpiry(long nextExpirySeconds) {
+        return provenSeconds < nowSeconds && nextExpirySeconds <= nowSeconds;
     }
 
     ExpiryWindow withNowSeconds(long seconds) {

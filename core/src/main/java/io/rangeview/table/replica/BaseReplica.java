@@ -401,7 +401,7 @@ public final class BaseReplica {
         // The cluster time may have been corrected since the last entry.
         return seconds == requestSeconds || !clock.isSynchronized()
                 ? requestSeconds
-                : Math.clamp(clock.computeLatestSeconds(), requestSeconds, seconds);
+                : Math.clamp(clock.getCausalSeconds(), requestSeconds, seconds);
     }
 
     private boolean containsIndex(StoreReader snapshot, long index) {

@@ -566,7 +566,7 @@ public final class WriteProposer {
 
     /** Call this only after {@link #isClockSynchronized} has returned true. */
     long getLeaderTimeMicros() {
-        return environment.runtime().clusterClock().getTimeMicros();
+        return environment.runtime().clusterClock().getCausalTimeMicros();
     }
 
     private boolean isClockSynchronized() {

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.netty.FailStop;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import io.rangeview.transport.Transport;
@@ -51,12 +52,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Listener listener;
     private final SendBudget sendBudget;
     private final FailStop failStop;
+    private final ClusterClock clock;
     private final FrameReader frameReader = new FrameReader();
     private final FrameWriter frameWriter = new FrameWriter();
     private final FrameReader bulkReader = new FrameReader();
     private final BulkQueue bulkQueue;
     private @Nullable Hello peer;
     private long unwrittenBytes;
+    private long sentSeconds;
     private int silentTickCount;
     private boolean hasWrittenSinceTick;
     private boolean isFlushRequested;
@@ -71,7 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             Listener listener,
             SendBudget sendBudget,
             SendBudget bulkBudget,
-            NettyEventLoop loop) {
+            NettyEventLoop loop,
+            ClusterClock clock) {
+        this.clock = clock;
         this.socket = socket;
         this.isInitiator = isInitiator;
         this.listener = listener;
@@ -121,6 +126,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (isOutboundBlocked || !hasRoom) {
             return false;
         }
+        if (type != FrameWriter.HELLO_TYPE) {
+            queueReachedSeconds();
+        }
         frameWriter.appendFrame(type, payload);
         if (frameWriter.getLength() >= EARLY_FLUSH_BYTES) {
             flushFrames();
@@ -131,7 +139,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void queueBulkFrame(int type, Encodable payload) {
         if (!isOutboundBlocked) {
+            queueReachedSeconds();
             bulkQueue.queueFrame(type, payload);
+        }
+    }
+
+    /** Release 0.4.0 ignores the payload of a keep-alive frame. */
+    private void queueReachedSeconds() {
+        long seconds = clock.getReachedSeconds();
+        if (seconds != sentSeconds) {
+            sentSeconds = seconds;
+            frameWriter.appendFrame(FrameWriter.KEEP_ALIVE_TYPE, writer -> writer.writeLong(seconds));
         }
     }
 
@@ -298,8 +316,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void handleMessageFrame(int type, ByteReader payload) {
-        if (type != FrameWriter.KEEP_ALIVE_TYPE && !isInboundBlocked) {
+        if (isInboundBlocked) {
+            return;
+        }
+        if (type != FrameWriter.KEEP_ALIVE_TYPE) {
             listener.handleFrame(getPeer().nodeId(), type, payload);
+        } else if (payload.hasRemaining()) {
+            clock.addPeerSeconds(payload.readLong());
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.FeatureVersions;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.NettyEventLoop;
 import java.net.InetAddress;
@@ -31,6 +32,7 @@ final class ConnectionManager implements Connection.Listener {
     }
 
     private final NettyEventLoop loop;
+    private final ClusterClock clock;
     private final TransportOptions options;
     private final PeerTable peers;
     private final FrameHandler frameHandler;
@@ -51,6 +53,7 @@ final class ConnectionManager implements Connection.Listener {
             PeerTable peers,
             FrameHandler frameHandler) {
         this.loop = loop;
+        this.clock = runtime.clusterClock();
         this.options = options;
         this.peers = peers;
         this.frameHandler = frameHandler;
@@ -171,7 +174,7 @@ final class ConnectionManager implements Connection.Listener {
     private Connection openConnection(Channel socket, boolean isInitiator) {
         // Keeps unsent bulk data out of the kernel's buffer, where nothing can overtake it. NIO ignores the option.
         socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * BulkQueue.FRAGMENT_BYTES);
-        Connection connection = new Connection(socket, isInitiator, this, sendBudget, bulkBudget, loop);
+        Connection connection = new Connection(socket, isInitiator, this, sendBudget, bulkBudget, loop, clock);
         socket.pipeline().addLast(connection);
         openConnections.add(connection);
         return connection;

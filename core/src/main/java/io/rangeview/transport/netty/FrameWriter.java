@@ -24,7 +24,10 @@ final class FrameWriter {
     static final int BULK_TYPE = 253;
 
     static final int HELLO_TYPE = 254;
+
+    /** Its payload is empty, or the sender's new {@link io.rangeview.runtime.ClusterClock#getReachedSeconds}. */
     static final int KEEP_ALIVE_TYPE = 255;
+
     static final int INITIAL_CAPACITY = 4 << 10;
 
     /** A larger array is freed after each use, because every connection could otherwise keep one of the largest row's size. */

@@ -118,21 +118,7 @@ final class GatedRead {
         if (requirement.request().isSerial()
                 || requirement.maxProofAgeNanos() < PREFERRED_PROOF_AGE_NANOS
                 || (requirement.expirySeconds() != 0 && hasRecentProofs)) {
-            requestProofs();
-        }
-    }
-
-    /** Only a probe from after the skew of the clocks proves an expiry. */
-    private void requestProofs() {
-        int viewId = requirement.request().tableId();
-        long delayNanos = environment.runtime().clusterClock().computeSkewDelayNanos(requirement.expirySeconds());
-        if (delayNanos == 0) {
-            environment.control().requestProofs(viewId);
-        } else {
-            environment
-                    .runtime()
-                    .loop()
-                    .schedule(delayNanos, () -> environment.control().requestProofs(viewId));
+            environment.control().requestProofs(requirement.request().tableId());
         }
     }
 
@@ -153,11 +139,8 @@ final class GatedRead {
     /** Any view may have an expiry among its unread rows. But most have none, so a missing proof only delays this read. */
     private void awaitOptionalProof(List<SnapshotId> discardedIds) {
         environment.snapshotReader().releaseSnapshots(discardedIds);
-        BooleanSupplier isProven = () -> {
-            GateStatus status = getStatus();
-            return requirement.isSatisfiedBy(status)
-                    && requirement.request().nowSeconds() <= requirement.computeProvenSeconds(status);
-        };
+        ProofRequirement optionalRequirement = requirement.withCurrentSecond();
+        BooleanSupplier isProven = () -> optionalRequirement.isSatisfiedBy(getStatus());
         if (isProven.getAsBoolean()) {
             readSnapshot();
             return;

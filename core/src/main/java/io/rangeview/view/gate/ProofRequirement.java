@@ -6,6 +6,7 @@ import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -60,24 +61,24 @@ record ProofRequirement(
 
     boolean isSatisfiedBy(GateStatus status) {
         return (isProvenAfterArrival(status) || (!request.isSerial() && isFresh(status, maxProofAgeNanos)))
-                && (expirySeconds == 0 || expirySeconds <= computeSkewFreeSeconds(status));
+                && (expirySeconds == 0 || expirySeconds <= computeProvenSeconds(status));
     }
 
     boolean isFresh(GateStatus status, long maxAgeNanos) {
         return status.isReady() && ProofAge.computeNanos(runtime, status.oldestProof(), request) < maxAgeNanos;
     }
 
-    /** Returns a cluster time before which every acknowledged write is in a replica with the ready {@code status}. */
+    /**
+     * Returns the second that the probes of the ready {@code status} have carried to the leaders. The replica has every write whose
+     * conditions can find a value live that expires up to then.
+     */
     long computeProvenSeconds(GateStatus status) {
-        long proofSeconds = TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status));
+        ProbeStamp proof = status.oldestProof();
+        OptionalLong carriedSeconds = proof == null
+                ? OptionalLong.empty()
+                : runtime.clusterClock().findReachedSecondsAt(proof.monotonicNanos());
+        long proofSeconds = carriedSeconds.orElseGet(() -> TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status)));
         return isProvenAfterArrival(status) ? Math.max(proofSeconds, arrivalSeconds) : proofSeconds;
-    }
-
-    /** As {@link #computeProvenSeconds}, but it also holds by the time of every leader, which tests the conditions. */
-    long computeSkewFreeSeconds(GateStatus status) {
-        return runtime.clusterClock().isWithinSkewOf(arrivalSeconds)
-                ? TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status) - ClusterClock.MAX_SKEW_MICROS)
-                : computeProvenSeconds(status);
     }
 
     private long computeProofMicros(GateStatus status) {

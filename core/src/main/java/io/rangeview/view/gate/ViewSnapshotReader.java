@@ -7,7 +7,6 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
-import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -181,9 +180,7 @@ final class ViewSnapshotReader {
                     ReadRequest request =
                             advanceToCurrentSecond(requirement.request()).withProvenSeconds(provenSeconds);
                     ReadResult result = read.readRows(
-                            generations.maskHiddenRows(snapshot),
-                            allowForSkew(request, requirement, status),
-                            requirement.createWarnings(status));
+                            generations.maskHiddenRows(snapshot), request, requirement.createWarnings(status));
                     if (request.requiresRetention(result)) {
                         retainedSnapshot = new ViewSnapshot(
                                 snapshot,
@@ -206,18 +203,9 @@ final class ViewSnapshotReader {
         }
     }
 
-    /** Makes the read fail at an expiry that a leader may not have reached, and if it is serial, at one that another node may have. */
-    private ReadRequest allowForSkew(ReadRequest request, ProofRequirement requirement, GateStatus status) {
-        ClusterClock clock = runtime.clusterClock();
-        boolean looksAhead =
-                request.isSerial() && request.uncertaintySeconds() == 0 && clock.isWithinSkewOf(request.nowSeconds());
-        return (looksAhead ? request.withNowSeconds(clock.computeLatestSeconds()) : request)
-                .withProvenSeconds(requirement.computeSkewFreeSeconds(status));
-    }
-
-    /** A snapshot that was just opened may have a write that depends on an expiry after the start of {@code request}. */
+    /** A snapshot that was just opened may have a write, or follow a read, that depends on an expiry after the start of {@code request}. */
     private ReadRequest advanceToCurrentSecond(ReadRequest request) {
-        long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(runtime.clusterClock().getTimeMicros());
+        long nowSeconds = runtime.clusterClock().getCausalSeconds();
         return nowSeconds > request.nowSeconds() && runtime.clusterClock().isSynchronized()
                 ? request.withNowSeconds(nowSeconds)
                 : request;

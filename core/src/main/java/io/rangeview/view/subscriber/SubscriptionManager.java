@@ -155,6 +155,8 @@ final class SubscriptionManager {
     }
 
     private ProbeStamp readStamp() {
+        // The probe must carry the current second, so that its proof covers the expiries up to then.
+        runtime.clusterClock().reachCurrentSecond();
         return ProbeStamp.readClock(runtime.clock())
                 .withSchemaVersion(environment.getMetadata().schema().version());
     }

@@ -23,11 +23,12 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -143,9 +144,8 @@ final class LeaseRenewalTest {
         assertThat(isLiveLater).as("lease after a request found it expired").isEqualTo(isLiveFirst);
     }
 
-    /** The reader's cluster time is ahead by more than a read near an expiry waits. */
+    /** The reader's cluster time is ahead by more than any round trip. */
     @Test
-    @ExpectedFailure(message = "[renewal after a read found the lease expired]")
     void readAndConditionAgreeOnAnExpiryAlthoughTheirClocksDifferMuch() {
         int leaderIndex = cluster.findLeaderIndex();
         int readerIndex = (leaderIndex + 1) % 3;
@@ -159,6 +159,62 @@ final class LeaseRenewalTest {
         assertThat(renewLease(leaderIndex) && !isLive)
                 .as("renewal after a read found the lease expired")
                 .isFalse();
+    }
+
+    /** Each node's clocks stop for up to 0.9 s, which no peer takes for a pause. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void noRequestFindsALeaseLiveAfterAnotherFoundItExpired(int seed) {
+        Random random = new Random(seed);
+        for (int episode = 0; episode < 10; episode++) {
+            advanceToMillisOfSecond(100);
+            cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+            advanceToMillisOfSecond(950);
+            cluster.getMachine(random.nextInt(3))
+                    .getProcess()
+                    .getClock()
+                    .shiftClocks(Duration.ofMillis(-random.nextInt(900)));
+            List<Boolean> answers = new ArrayList<>();
+            for (int request = 0; request < 30; request++) {
+                int machineIndex = random.nextInt(3);
+                answers.add(
+                        switch (random.nextInt(3)) {
+                            case 0 -> cluster.countRows(machineIndex, Shipments.TABLE) == 1;
+                            case 1 -> cluster.countRows(machineIndex, VIEW) == 1;
+                            default ->
+                                writeIfLeased(machineIndex, List.of(new RowOperation.Upsert(KEY, false, List.of())));
+                        });
+                cluster.runFor(Duration.ofMillis(10));
+            }
+
+            assertThat(answers)
+                    .as("whether the lease is live")
+                    .contains(true, false)
+                    .isSortedAccordingTo(Comparator.reverseOrder());
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+    }
+
+    @Test
+    void laterReadOfAViewSnapshotHidesNoLeaseThatAConditionThenRenews() {
+        int leaderIndex = cluster.findLeaderIndex();
+        int readerIndex = (leaderIndex + 1) % 3;
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, List.of(createLease(0, 600), createLease(1, 1)));
+        advanceToMillisOfSecond(930);
+        cluster.getMachine(readerIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(80));
+        ReadRequest scan = cluster.createScan(readerIndex, VIEW);
+        ReadRequest firstRequest = new ReadRequest(
+                        VIEW.id(), scan.schemaVersion(), scan.keys(), false, List.of(), 1, true)
+                .withSnapshots(SnapshotRetention.ALWAYS, List.of());
+        ReadResult firstResult =
+                cluster.callNode(readerIndex, node -> node.getDatabase().read(firstRequest));
+        ReadRequest laterRequest = scan.withSnapshots(SnapshotRetention.NEVER, firstResult.snapshotIds());
+
+        assertThat(cluster.callNode(readerIndex, node -> node.getDatabase().read(laterRequest))
+                        .rowCount())
+                .isOne();
+        assertThat(renewLease(leaderIndex)).as("renewal of a hidden lease").isFalse();
     }
 
     @ParameterizedTest
@@ -198,7 +254,11 @@ final class LeaseRenewalTest {
     void readOfAKeyListWaitsOnlyForExpiriesOfItsKeys(int expiringStop, boolean isDelayed) {
         advanceToMillisOfSecond(100);
         cluster.write(Shipments.TABLE, KEY, List.of(createLease(expiringStop, 1)));
-        advanceToMillisOfSecond(900);
+        advanceToMillisOfSecond(990);
+        // The next second begins while the read confirms its freshness.
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(cluster.getMachine(0).getAddress(), TimeUnit.MILLISECONDS.toNanos(30), 0);
         List<KeyRange> keyRanges = IntStream.of(1, 3)
                 .mapToObj(stop ->
                         KeyRange.ofPrefix(RowKeys.encodeRowKey(Shipments.TABLE, KEY, List.of(Values.encodeInt(stop)))))
@@ -238,8 +298,11 @@ final class LeaseRenewalTest {
     }
 
     private boolean renewLease(int machineIndex) {
-        PartitionWrite renewal = new PartitionWrite(
-                        Shipments.TABLE.id(), 1, KEY, createAssignment(600), WriteTimestamp.NONE, true)
+        return writeIfLeased(machineIndex, createAssignment(600));
+    }
+
+    private boolean writeIfLeased(int machineIndex, List<RowOperation> operations) {
+        PartitionWrite renewal = new PartitionWrite(Shipments.TABLE.id(), 1, KEY, operations, WriteTimestamp.NONE, true)
                 .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of()));
         return cluster.callNode(machineIndex, node -> node.getDatabase().writeIf(renewal))
                 .isApplied();

@@ -6,6 +6,7 @@ import io.rangeview.request.Conditions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -45,11 +46,8 @@ final class ExpiryClients {
         boolean wasHidden;
         boolean isRenewed;
 
-        /** A wrong clock may exceed the skew that reads allow for, and gives the parts of a batch different lifetimes. */
         void checkAnswer(boolean isPossible, String violation) {
-            if (mayLoseWrites
-                    || cluster.wasDamagedSince(startNanos)
-                    || cluster.getClockFaults().hasSteppedClock()) {
+            if (mayLoseWrites || cluster.wasDamagedSince(startNanos)) {
                 return;
             }
             cluster.countEvent("checked_expiry");
@@ -59,7 +57,16 @@ final class ExpiryClients {
         }
 
         void checkRenewal() {
-            checkAnswer(!(wasHidden && isRenewed), "renewed a lease that a read found expired");
+            if (cluster.getClockFaults().getAllowedErrorMicros() <= ClusterClock.TOLERANCE_MICROS / 2) {
+                checkAnswer(!(wasHidden && isRenewed), "renewed a lease that a read found expired");
+            }
+        }
+
+        /** A wrong clock gives the parts of a batch different lifetimes. */
+        void checkSimultaneousExpiries(boolean isPossible) {
+            if (!cluster.getClockFaults().hasSteppedClock()) {
+                checkAnswer(isPossible, "seen only one of two simultaneous expiries");
+            }
         }
     }
 
@@ -120,9 +127,7 @@ final class ExpiryClients {
                     (database, schema) -> database.writeBatchIf(List.of(
                             requireLease(createEmptyUpdate(schema, otherLease), true),
                             requireLease(createEmptyUpdate(schema, renewed + 2), false))),
-                    result -> episode.checkAnswer(
-                            otherLease == renewed || !result.isApplied(),
-                            "seen only one of two simultaneous expiries")));
+                    result -> episode.checkSimultaneousExpiries(otherLease == renewed || !result.isApplied())));
         }
     }
 

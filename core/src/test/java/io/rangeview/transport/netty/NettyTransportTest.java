@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rangeview.codec.Encodable;
 import io.rangeview.codec.FeatureVersions;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -68,6 +69,32 @@ class NettyTransportTest {
                     .isEqualTo(new Delivery(1, 1, true, payload));
         }
         assertThat(sender.callOnShard(1, Transport::getReachablePeers)).containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messageCarriesTheSecondThatItsSenderHasReached(boolean isBulk) throws Exception {
+        TransportNode sender = startNode(1);
+        TransportNode receiver = startConnectedNode(2, sender);
+        ClusterClock senderClock = sender.runtime.getShards().getFirst().clusterClock();
+        ClusterClock receiverClock = receiver.runtime.getShards().getFirst().clusterClock();
+        for (ClusterClock clock : List.of(senderClock, receiverClock)) {
+            clock.setAgreement(clock.getWallOffsetMicros(), 0, clock.getWallOffsetMicros());
+        }
+        Encodable message = writer -> writer.writeBytes(new byte[] {7});
+
+        long seconds = sender.callOnShard(1, transport -> {
+            long senderSeconds = senderClock.getCausalSeconds();
+            if (isBulk) {
+                transport.sendBulk(2, Channel.RAFT, message);
+            } else {
+                transport.send(2, Channel.RAFT, message);
+            }
+            return senderSeconds;
+        });
+
+        assertThat(receiver.deliveries.take().payload()).containsExactly(7);
+        assertThat(receiverClock.getReachedSeconds()).isEqualTo(seconds);
     }
 
     @Test
