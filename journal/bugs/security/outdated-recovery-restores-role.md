@@ -1,11 +1,19 @@
-# `recover-metadata` on an outdated survivor brings a dropped role back
+# `recover-metadata` on an outdated survivor brought a dropped role back
 
 **Found by** an independent model tester (operator tools).
 
 **How it showed.** Node 1 was down during `DROP ROLE`, and three of five nodes then lost their disks. After the recovery on node 1, node 2 adopted the older roles, and the dropped role logged in there.
 
-**Cause.** `RecoveryPoint` has the versions of the schema and the range map, but none of the roles, so node 2 does not refuse the older state.
+**Cause.** `RecoveryPoint` had the versions of the schema and the range map, but none of the roles, so node 2 did not refuse the older state. Revoked grants and changed passwords returned likewise.
 
-**Fix.** **Open.** No fix was tried. The recovery point and the order of epochs both need the version of the last role change, which changes their formats.
+**Fix.** From feature version 7, the metadata counts the entries that change any role, grant or password. The count is part of the recovery point and of the epoch. So
+[a survivor that is ahead exits](../membership/outdated-metadata-recovery.md), and a second recovery on it replaces the first. Grants that the recovery itself adapts to a
+newer schema do not count, since they would hide a missed revocation.
 
-**Test.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain`, which is expected to fail.
+**Rejected.** The metadata version needs no new field. But it rises with each report of a job, so nearly every other survivor would refuse, and the 31-bit epoch would overflow.
+
+**Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
+
+**Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`.
+
+**Cost.** One more number in the metadata. A recovered metadata file has format version 3 once a role has changed. Changes before `upgrade --finalize` are not counted.

@@ -1,5 +1,6 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
@@ -50,12 +51,14 @@ final class MetadataDraft {
 
     private final ClusterMetadata original;
     private final @Nullable RoleHistory originalRoleHistory;
+    private final long originalRoleVersion;
     private final boolean isTimeSynchronized;
     private final List<Long> unreachableNodeIds;
 
     MetadataDraft(MetadataState state, MetadataEntry entry) {
         original = state.metadata();
         originalRoleHistory = state.roleHistory();
+        originalRoleVersion = state.roleVersion();
         formatVersion = entry.formatVersion();
         timeMillis = entry.timeMillis();
         isTimeSynchronized = entry.isTimeSynchronized();
@@ -129,7 +132,13 @@ final class MetadataDraft {
                 nextMemberNumber,
                 lastBackgroundRepairMillis,
                 statementHistory,
-                isChanged ? computeRoleHistory(metadata) : originalRoleHistory);
+                isChanged ? computeRoleHistory(metadata) : originalRoleHistory,
+                originalRoleVersion + (isRoleChangeCounted(metadata) ? 1 : 0));
+    }
+
+    private boolean isRoleChangeCounted(ClusterMetadata metadata) {
+        return original.features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
+                && !metadata.roles().equals(original.roles());
     }
 
     private @Nullable RoleHistory computeRoleHistory(ClusterMetadata metadata) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The operator's override for a metadata group that lost its majority for good. It runs on the metadata file of one
  * stopped survivor, which should be the one with the highest version. Changes that this survivor had not stored are
  * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state, unless they
- * know a later schema or range map.
+ * know a later schema, range map or change of a role.
  */
 public final class MetadataRecovery {
     /** Added to versions once per epoch, so that they exceed any that lost changes or a replaced recovery used. */
@@ -76,12 +76,12 @@ public final class MetadataRecovery {
         AppliedPosition old = snapshot.position();
         Membership membership = Membership.ofVoters(old.membership().version() + 1, List.of(survivorId));
         MetadataState state = reconcileState(snapshot.state(), findNewestSchema(snapshot.getMetadata(), rangeSchemas));
-        RecoveryPoint point = createPoint(state.metadata(), state.metadata().schema());
+        RecoveryPoint point = createPoint(snapshot.state(), state.metadata().schema());
         // Of two recoveries, the one from the later point has the higher epoch, and so replaces the other.
         Member survivor = Objects.requireNonNull(snapshot.getMetadata().findMember(survivorId));
         int epoch = Math.toIntExact(snapshot.epoch()
                 + 1
-                + (point.schemaVersion() + point.rangeMapVersion()) * EPOCHS_PER_POINT
+                + (point.schemaVersion() + point.rangeMapVersion() + point.roleVersion()) * EPOCHS_PER_POINT
                 + survivor.number() % EPOCHS_PER_POINT);
         // Sessions are reset, because a surviving node may have seen a later sequence than this file holds.
         MetadataState recovered = new MetadataState(
@@ -94,7 +94,8 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory(),
-                state.roleHistory());
+                state.roleHistory(),
+ point.roleVersion());
         file.write(new MetadataSnapshot(
                         epoch,
                         new AppliedPosition(old.index(), old.term(), membership),
@@ -114,14 +115,20 @@ public final class MetadataRecovery {
                 state.nextMemberNumber(),
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory(),
-                state.roleHistory());
+                state.roleHistory(),
+ state.roleVersion());
         file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryHistory())
                 .toBytes());
     }
 
-    /** Returns the point that a recovery on the node with {@code metadata} would start from. Blocks on the disk. */
-    public static RecoveryPoint findRecoveryPoint(ClusterMetadata metadata, RangeSchemaSource rangeSchemas) {
-        return createPoint(metadata, findNewestSchema(metadata, rangeSchemas));
+    /** Returns the point that a recovery on the node with {@code file}, which must have joined, would start from. Blocks on the disk. */
+    public static RecoveryPoint findRecoveryPoint(DurableFile file, RangeSchemaSource rangeSchemas) {
+        return findRecoveryPoint(
+                MetadataSnapshot.readFrom(new ByteReader(Objects.requireNonNull(file.read()))).state(), rangeSchemas);
+    }
+
+    static RecoveryPoint findRecoveryPoint(MetadataState state, RangeSchemaSource rangeSchemas) {
+        return createPoint(state, findNewestSchema(state.metadata(), rangeSchemas));
     }
 
     /** Ignores the schema of another node's recovery, whose high version does not make it newer. */
@@ -129,12 +136,12 @@ public final class MetadataRecovery {
         return rangeSchemas.findNewestSchema(metadata, metadata.schema().version() + VERSION_GAP / 2);
     }
 
-    private static RecoveryPoint createPoint(ClusterMetadata metadata, Schema schema) {
+    private static RecoveryPoint createPoint(MetadataState state, Schema schema) {
         return new RecoveryPoint(
                 schema.version() % VERSION_GAP,
-                metadata.ranges().stream()
+                state.metadata().ranges().stream()
                         .mapToLong(placement -> placement.version() % VERSION_GAP)
-                        .sum());
+                        .sum(), state.roleVersion());
     }
 
     /** Commits {@code schema}, with builds for its new views. Fails unfinished restores, whose end may have been lost. */

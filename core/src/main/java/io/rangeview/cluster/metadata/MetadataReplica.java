@@ -170,12 +170,13 @@ final class MetadataReplica implements StateMachine {
             installIfNewer(snapshot);
         } else if (!isCheckingRecovery) {
             checkRecovery(
-                    applied.getMetadata(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
+                    applied.state(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
         }
     }
 
     /** Installs {@code snapshot} of a new epoch, or stops the node if it lacks a change that this node knows. */
-    private void checkRecovery(ClusterMetadata local, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
+    private void checkRecovery(MetadataState localState, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
+ ClusterMetadata local = localState.metadata();
         List<RangePlacement> ranges = snapshot.getMetadata().ranges();
         boolean revertsOverride = IntStream.range(
                         0, Math.min(ranges.size(), local.ranges().size()))
@@ -184,7 +185,7 @@ final class MetadataReplica implements StateMachine {
         isCheckingRecovery = true;
         adoptedEpoch.startAdoption();
         runtime.backgroundWorkers()
-                .submit(() -> MetadataRecovery.findRecoveryPoint(local, rangeSchemas), localPoint -> {
+                .submit(() -> MetadataRecovery.findRecoveryPoint(localState, rangeSchemas), localPoint -> {
                     if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
                         throw new OutdatedRecoveryException(recoveredPoint, localPoint);
                     }

@@ -17,7 +17,7 @@ import java.util.List;
  *
  * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]},
  * without the range map, which follows as {@link RangeMapCodec} writes it. Format version 2 ends with
- * the {@link RecoveryHistory}, and is written only if that is not empty.
+ * the {@link RecoveryHistory}, and is written only if that is not empty. Format version 3 adds its role versions.
  *
  * @param epoch starts at 0; only {@link MetadataRecovery} raises it
  */
@@ -25,6 +25,7 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
         implements Encodable {
     private static final int FORMAT_VERSION = 1;
     private static final int RECOVERED_FORMAT_VERSION = 2;
+    private static final int ROLE_FORMAT_VERSION = 3;
 
     MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state) {
         this(epoch, position, state, RecoveryHistory.EMPTY);
@@ -32,9 +33,9 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
 
     static MetadataSnapshot readFrom(ByteReader reader) {
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION && formatVersion != RECOVERED_FORMAT_VERSION) {
-            throw new DecodingException("metadata snapshot format version must be " + FORMAT_VERSION + " or "
-                    + RECOVERED_FORMAT_VERSION + ", got " + formatVersion);
+        if (formatVersion < FORMAT_VERSION || formatVersion > ROLE_FORMAT_VERSION) {
+            throw new DecodingException("metadata snapshot format version must be from " + FORMAT_VERSION + " to "
+                    + ROLE_FORMAT_VERSION + ", got " + formatVersion);
         }
         int epoch = reader.readVarInt();
         AppliedPosition position = Memberships.readPosition(reader);
@@ -43,12 +44,13 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
                 epoch,
                 position,
                 state.replaceRanges(RangeMapCodec.readRanges(reader)),
-                formatVersion == FORMAT_VERSION ? RecoveryHistory.EMPTY : RecoveryHistory.readFrom(reader));
+                formatVersion == FORMAT_VERSION ? RecoveryHistory.EMPTY : RecoveryHistory.readFrom(reader, formatVersion == ROLE_FORMAT_VERSION));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(recoveryHistory.isEmpty() ? FORMAT_VERSION : RECOVERED_FORMAT_VERSION)
+        int recoveredFormatVersion = recoveryHistory.hasRoleVersions() ? ROLE_FORMAT_VERSION : RECOVERED_FORMAT_VERSION;
+        writer.writeByte(recoveryHistory.isEmpty() ? FORMAT_VERSION : recoveredFormatVersion)
                 .writeVarLong(epoch);
         Memberships.writePosition(position, writer);
         writer.writeBytes(Json.encode(state.replaceRanges(List.of())));

@@ -63,6 +63,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
  * @param statementHistory null until a statement is recorded
  * @param roleHistory null unless an archive job is unfinished
+ * @param roleVersion the number of entries of feature version 7 or later that changed a role or a grant
  */
 record MetadataState(
         ClusterMetadata metadata,
@@ -71,7 +72,8 @@ record MetadataState(
         int nextMemberNumber,
         long lastBackgroundRepairMillis,
         @Nullable StatementHistory statementHistory,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RoleHistory roleHistory) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RoleHistory roleHistory,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long roleVersion) {
 
     static MetadataState createFounding(
             ClusterIdentity identity, NodeInfo founder, List<Role> roles, FeatureState features) {
@@ -89,7 +91,7 @@ record MetadataState(
                 features,
                 identity.initialReplicaLayout(),
                 null);
-        return new MetadataState(metadata, Map.of(), 1, 2, 0, null, null);
+        return new MetadataState(metadata, Map.of(), 1, 2, 0, null, null, 0);
     }
 
     /** Returns this state with another range map and the same version. */
@@ -114,7 +116,8 @@ record MetadataState(
                 nextMemberNumber,
                 lastBackgroundRepairMillis,
                 statementHistory,
-                roleHistory);
+                roleHistory,
+                roleVersion);
     }
 
     Session getSession(long nodeId) {

@@ -11,17 +11,24 @@ record RecoveryHistory(List<Recovery> recoveries) {
     /** A recovery kept the changes of {@code previousEpoch} up to {@code point}. */
     record Recovery(int previousEpoch, RecoveryPoint point) {}
 
-    static RecoveryHistory readFrom(ByteReader reader) {
+    static RecoveryHistory readFrom(ByteReader reader, boolean hasRoleVersions) {
         return new RecoveryHistory(reader.readList(input ->
-                new Recovery(input.readVarInt(), new RecoveryPoint(input.readVarLong(), input.readVarLong()))));
+                new Recovery(input.readVarInt(), new RecoveryPoint(input.readVarLong(), input.readVarLong(), hasRoleVersions ? input.readVarLong() : 0))));
     }
 
     void writeTo(ByteWriter writer) {
+        boolean hasRoleVersions = hasRoleVersions();
         writer.writeList(
                 recoveries,
-                (recovery, output) -> output.writeVarLong(recovery.previousEpoch())
+                (recovery, output) -> { output.writeVarLong(recovery.previousEpoch())
                         .writeVarLong(recovery.point().schemaVersion())
-                        .writeVarLong(recovery.point().rangeMapVersion()));
+                        .writeVarLong(recovery.point().rangeMapVersion());
+ if (hasRoleVersions) { output.writeVarLong(recovery.point().roleVersion()); } });
+    }
+
+    /** Returns whether the encoding has the role versions. Only feature version 7 raises those. */
+    boolean hasRoleVersions() {
+        return recoveries.stream().anyMatch(recovery -> recovery.point().roleVersion() > 0);
     }
 
     boolean isEmpty() {

@@ -1,5 +1,10 @@
 package io.rangeview.simulation.availability;
 
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
 import static io.rangeview.simulation.cluster.ClusterFixtures.confirmDisks;
 import static io.rangeview.simulation.cluster.ClusterFixtures.findMetadataLeader;
@@ -33,7 +38,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +49,7 @@ import org.junit.jupiter.api.Test;
 /** Three of five nodes are lost, and the metadata is recovered from a survivor that had missed a change. */
 final class OutdatedMetadataRecoveryTest {
     private static final int ROW_COUNT = 100;
+    private static final Grant READ_GRANT = new Grant(Permission.READ, null);
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 5, 16);
     /** A range without a replica on the metadata leader. Its leader is lost, and its followers survive. */
@@ -92,7 +97,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles of the other survivor]")
     void survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -110,6 +114,36 @@ final class OutdatedMetadataRecoveryTest {
                 .as("roles of the other survivor")
                 .isEmpty();
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    static Stream<MetadataCommand> listRevocations() {
+        return Stream.of(
+                new MetadataCommand.DropRole("former"),
+                new MetadataCommand.RevokePermission("former", READ_GRANT),
+                new MetadataCommand.AlterRole("former", null, false, null, null));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRevocations")
+    void secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst(MetadataCommand revocation) {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(READ_GRANT), false)));
+        cluster.runFor(Duration.ofSeconds(2));
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        submitCommand(cluster, revocation);
+        cluster.runFor(Duration.ofSeconds(2));
+        List<Role> expectedRoles = otherSurvivor.getMetadata().roles();
+        assertThat(outdatedSurvivor.getMetadata().roles()).isNotEqualTo(expectedRoles);
+
+        assertThatThrownBy(() -> recoverMetadata(outdatedSurvivor, otherSurvivor))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        recoverMetadata(otherSurvivor, outdatedSurvivor);
+
+        assertThat(List.of(outdatedSurvivor, otherSurvivor))
+                .extracting(machine -> machine.getMetadata().roles())
+                .containsOnly(expectedRoles);
     }
 
     @Test
