@@ -1,11 +1,24 @@
-# `recover-range` discards writes that a live witness holds
+# `recover-range` discarded writes that a live witness held
 
 **Found by** an independent model tester (operator tools).
 
 **How it showed.** Of five voters, a lagging replica and a current witness survived. After `recover-range --accept-data-loss`, 20 of 20 acknowledged writes were gone.
 
-**Cause.** The override drops the witnesses, and the survivor applies only its own log.
+**Cause.** The override drops the other members with their logs, and the survivor applies only its own. Only a leader copied entries, and such a range has none.
 
-**Fix.** **Open.** No fix was tried. The survivor should first append the entries of the live voter with the latest log.
+**Fix.** Invariant: an override starts from the most recent reachable log. While a range has no majority, each member copies entries from any reachable one whose log is
+more recent (`LogCopier`). That is safe without an override too: by the election rule, a more recent log has every entry that the copying member's acknowledgements can commit.
+The admin API answers 425 until the survivor has synced the copy, and `recover-range` repeats the request. This also covers a second replica whose log is longer than the kept one's.
 
-**Test.** `OverrideBesideWitnessTest`, which is expected to fail.
+| Rejected | Why |
+| --- | --- |
+| Let the survivors elect the witness without a majority | If the override is then abandoned and the others return, one term can have two leaders |
+| Keep the witness's log until after the override | It needs a new field in the range map, so a finalized upgrade, which lost nodes prevent |
+| A new channel | A node of 0.4.0 closes the connection. It ignores the Raft messages of an unknown group, so those carry the copy (`ExtensionMessage`) |
+
+**Limits.** If the witness's log has reached its size limit and dropped entries that the survivor lacks, the later ones are not applied either: that would give rows that never
+existed, under a schema that may be missing. The survivor logs it. A witness that runs 0.4.0 sends nothing, and the override waits 15 s for it.
+
+**Tests.** `OverrideBesideWitnessTest`, `RangeOverrideTest`.
+
+**Cost.** The override waits for the copy, and at least a second after the survivor's start. A survivor with a full disk needs space first. Members of such a range exchange two small messages a second.

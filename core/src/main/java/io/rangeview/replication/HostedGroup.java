@@ -41,6 +41,7 @@ final class HostedGroup implements RaftGroup {
             new ReadBarrier(TimeUnit.SECONDS.toMicros(1), TimeUnit.MILLISECONDS.toMicros(100));
 
     private final QuorumWait quorumWait;
+    private final LogCopier logCopier;
     private long appliedIndex;
     private long durableIndex;
     private long announcedTerm;
@@ -95,6 +96,7 @@ final class HostedGroup implements RaftGroup {
             node.markDiskCurrent();
         }
         quorumWait.verifySoleVoter(node);
+        logCopier = new LogCopier(host, groupId, node, log, this::sendExtension);
         appliedIndex = applied.index();
         durableIndex = applied.index();
     }
@@ -299,11 +301,25 @@ final class HostedGroup implements RaftGroup {
         }
     }
 
+    void handleExtension(long senderId, int messageEpoch, ExtensionMessage message) {
+        if (messageEpoch != epoch) {
+            return;
+        }
+        switch (message) {
+            case ExtensionMessage.LogRequest request -> logCopier.handleRequest(senderId, request);
+            case ExtensionMessage.LogResponse response ->
+                logCopier.handleResponse(
+                        senderId, response, !host.entryBudget().isLogFullForFollowers() && mayAppend(true));
+        }
+        scheduleFlush();
+    }
+
     void handleTick(long tickNumber) {
         boolean isFlushRequired = node.handleTick(tickNumber);
         boolean hasExpiredReads = reads.handleTick();
         boolean isUnverified = !node.isVerified();
         quorumWait.handleTick(node);
+        logCopier.handleTick();
         if (isFlushRequired || hasExpiredReads || isUnverified) {
             scheduleFlush();
         }
@@ -333,12 +349,13 @@ final class HostedGroup implements RaftGroup {
 
     @Nullable
     QuorumStatus findQuorumStatus() {
-        return quorumWait.findStatus(node);
+        return quorumWait.findStatus(node, logCopier.isCopyPending());
     }
 
     void handleSync(SyncPoint point) {
         if (isOpen) {
             node.handleSync(point);
+            logCopier.sendDueRequests();
             scheduleFlush();
         }
     }
@@ -421,6 +438,14 @@ final class HostedGroup implements RaftGroup {
                                 node.getMembership(),
                                 isCatchingUp,
                                 stallDetector.isCommitStalled(host.runtime().getNowNanos()));
+    }
+
+    private void sendExtension(long recipientId, ExtensionMessage message) {
+        if (isOpen) {
+            host.outbox()
+                    .addMessage(recipientId, groupId + ExtensionMessage.GROUP_ID_OFFSET, epoch, message.toCarrier());
+            scheduleFlush();
+        }
     }
 
     private void requestResend() {

@@ -150,7 +150,10 @@ final class MessageCodec {
     private static Message readAppend(long term, ByteReader in) {
         long generation = in.readVarLong();
         LogPosition previous = readPosition(in);
-        long commitIndex = in.readVarLong();
+        return new Message.Append(term, generation, previous, in.readVarLong(), readEntries(previous, in));
+    }
+
+    static List<Entry> readEntries(LogPosition previous, ByteReader in) {
         int entryCount = in.readCount();
         List<Entry> entries = new ArrayList<>(entryCount);
         for (int offset = 1; offset <= entryCount; offset++) {
@@ -161,22 +164,22 @@ final class MessageCodec {
             }
             entries.add(entry);
         }
-        return new Message.Append(term, generation, previous, commitIndex, entries);
+        return entries;
     }
 
     private static ByteWriter writeStart(Kind kind, Message message, ByteWriter out) {
         return out.writeEnum(kind).writeVarLong(message.term());
     }
 
-    private static void writeEntry(Entry entry, ByteWriter out) {
+    static void writeEntry(Entry entry, ByteWriter out) {
         out.writeVarLong(entry.term()).writeEnum(entry.type()).writeBytes(entry.payload());
     }
 
-    private static ByteWriter writePosition(LogPosition position, ByteWriter out) {
+    static ByteWriter writePosition(LogPosition position, ByteWriter out) {
         return out.writeVarLong(position.index()).writeVarLong(position.term());
     }
 
-    private static LogPosition readPosition(ByteReader in) {
+    static LogPosition readPosition(ByteReader in) {
         return new LogPosition(in.readVarLong(), in.readVarLong());
     }
 }

@@ -10,13 +10,24 @@ import org.jspecify.annotations.Nullable;
  * @param suspendedNodeIds the voters that the log has taken out of majorities
  * @param waitCause null unless the replica has been without a leader for 2 s for one of these causes, its commits need a stalled disk, or its state machine waits
  * @param awaitedNodeIds the unreachable voters that the wait is for
+ * @param isLogCopyPending whether the range has no majority, and this replica may still get entries from a reachable member
  */
 public record QuorumStatus(
         int groupId,
         boolean isVerified,
         List<Long> suspendedNodeIds,
         @Nullable WaitCause waitCause,
-        List<Long> awaitedNodeIds) {
+        List<Long> awaitedNodeIds,
+        boolean isLogCopyPending) {
+    public QuorumStatus(
+            int groupId,
+            boolean isVerified,
+            List<Long> suspendedNodeIds,
+            @Nullable WaitCause waitCause,
+            List<Long> awaitedNodeIds) {
+        this(groupId, isVerified, suspendedNodeIds, waitCause, awaitedNodeIds, false);
+    }
+
     /** Why a group elects no leader, or restores no replica. */
     public enum WaitCause {
         /** Fewer than a majority of the voters are reachable. */

@@ -98,7 +98,7 @@ final class QuorumWait {
 
     /** Returns null if the replica is verified, does not wait, and counts every voter. */
     @Nullable
-    QuorumStatus findStatus(RaftNode node) {
+    QuorumStatus findStatus(RaftNode node, boolean isLogCopyPending) {
         Membership membership = node.getMembership();
         WaitCause cause = leaderlessTicks >= REPORT_DELAY_TICKS ? findWaitCause(node) : null;
         if (cause == null && isCommitAwaitingStalledVoter(membership)) {
@@ -110,7 +110,10 @@ final class QuorumWait {
         if (cause == null && remainingMismatchTicks > 0) {
             cause = WaitCause.UNCONFIRMED_SOURCE;
         }
-        if (cause == null && node.isVerified() && membership.suspendedVoters().isEmpty()) {
+        if (cause == null
+                && !isLogCopyPending
+                && node.isVerified()
+                && membership.suspendedVoters().isEmpty()) {
             return null;
         }
         List<Long> awaitedNodeIds = switch (cause) {
@@ -121,7 +124,8 @@ final class QuorumWait {
             case SOLE_VOTER -> List.of();
             case null -> List.of();
         };
-        return new QuorumStatus(groupId, node.isVerified(), membership.suspendedVoters(), cause, awaitedNodeIds);
+        return new QuorumStatus(
+                groupId, node.isVerified(), membership.suspendedVoters(), cause, awaitedNodeIds, isLogCopyPending);
     }
 
     /** A stalled voter acknowledges heartbeats, so the group keeps its leader although a suspension prevents every commit. */

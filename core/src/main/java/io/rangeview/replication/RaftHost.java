@@ -261,10 +261,16 @@ public final class RaftHost {
     }
 
     private void handleGroupMessage(long senderId, int senderEpoch, int groupId, ByteReader reader) {
-        HostedGroup group = groups.get(groupId);
+        boolean isExtension = groupId >= ExtensionMessage.GROUP_ID_OFFSET;
+        HostedGroup group = groups.get(isExtension ? groupId - ExtensionMessage.GROUP_ID_OFFSET : groupId);
         int epoch = reader.readVarInt();
         Message message = MessageCodec.readMessage(reader);
-        if (group != null && (groupId < 0 || recoveryFence.acceptsRangeMessages(senderEpoch))) {
+        if (group == null || (groupId >= 0 && !recoveryFence.acceptsRangeMessages(senderEpoch))) {
+            return;
+        }
+        if (isExtension) {
+            group.handleExtension(senderId, epoch, ExtensionMessage.fromCarrier(message));
+        } else {
             group.handleMessage(senderId, epoch, message);
         }
     }

@@ -81,6 +81,35 @@ public final class RaftNode {
         return log.getLastIndex();
     }
 
+    public LogPosition getLastPosition() {
+        return log.getLastPosition();
+    }
+
+    /** Returns the log's last position whose index and term are at most those of {@code limit}, or null if that precedes its base. */
+    public @Nullable LogPosition findLastPositionAtMost(LogPosition limit) {
+        long index = log.getTerms().findLastIndexAtMost(limit);
+        return index < 0 ? null : log.getPosition(index);
+    }
+
+    /**
+     * Takes entries from a replica whose log ends at {@code sourceLast}, which must be more recent than this one. Such a log has every
+     * entry of this one that is committed or that can be committed by this replica's acknowledgements, as the log of an elected leader has.
+     *
+     * @return the position after which the source should send next
+     */
+    public LogPosition appendCopiedEntries(LogPosition sourceLast, LogPosition previous, List<Entry> entries) {
+        if (!sourceLast.isMoreRecentThan(log.getLastPosition())) {
+            throw new IllegalArgumentException(
+                    "sourceLast must be more recent than " + log.getLastPosition() + ", got " + sourceLast);
+        }
+        if (!log.getTerms().contains(previous.index(), previous.term())) {
+            return log.getPosition(Math.max(log.getTerms().findLastIndexAtMost(previous), log.getBaseIndex()));
+        }
+        replica.becomeFollower(Math.max(getTerm(), sourceLast.term()), Replica.NO_NODE);
+        log.evictWrittenEntries();
+        return log.merge(entries) ? log.getPosition(previous.index() + entries.size()) : previous;
+    }
+
     /** Returns the highest index that the log no longer holds. */
     public long getBaseIndex() {
         return log.getBaseIndex();

@@ -19,7 +19,7 @@ final class ReplicaLog {
     private long truncationCount;
     private boolean hasUnsyncedWrites;
 
-    /** The size of the cached entries above {@code commitIndex}, which are never evicted. */
+    /** The size of the cached entries above {@code commitIndex}, which only {@link #evictWrittenEntries} evicts. */
     private long uncommittedBytes;
 
     ReplicaLog(RecoveredState state, RaftOutput output) {
@@ -176,6 +176,14 @@ final class ReplicaLog {
         long evictableIndex = Math.min(writtenIndex, commitIndex);
         while (cache.getFirstIndex() <= evictableIndex
                 && (cache.getFirstIndex() <= unusedIndex || cache.getByteCount() > maxBytes)) {
+            cache.evictFirst();
+        }
+    }
+
+    /** Leaves the written entries only on the disk, committed or not, as a restart does. */
+    void evictWrittenEntries() {
+        uncommittedBytes -= countCachedBytes(commitIndex + 1, writtenIndex);
+        while (cache.getFirstIndex() <= writtenIndex) {
             cache.evictFirst();
         }
     }

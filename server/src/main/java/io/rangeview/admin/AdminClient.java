@@ -134,9 +134,9 @@ public final class AdminClient {
     }
 
     /** May lose acknowledged writes: see {@link RangeOverrideRequest}. */
-    public void overrideRange(int range, String survivorAddress, boolean isForced) {
+    public MessageResponse overrideRange(int range, String survivorAddress, boolean isForced) {
         RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress, isForced);
-        sendRequest("POST", "/v1/ranges/" + range + "/override", request, MessageResponse.class);
+        return sendRequest("POST", "/v1/ranges/" + range + "/override", request, MessageResponse.class);
     }
 
     /** Makes this node apply the next {@code writeCount} writes without effect. Needs {@code fault_injection}. */

@@ -75,7 +75,8 @@ public final class StoppedNode implements AutoCloseable {
     }
 
     public RecoveryPoint findRecoveryPoint() {
-        return MetadataRecovery.findRecoveryPoint(new ChecksummedFile(directory.getMetadataFile()), this::findNewestSchema);
+        return MetadataRecovery.findRecoveryPoint(
+                new ChecksummedFile(directory.getMetadataFile()), this::findNewestSchema);
     }
 
     /** Lets the node start at the address in {@code configuration}, as the same member of the same cluster. */

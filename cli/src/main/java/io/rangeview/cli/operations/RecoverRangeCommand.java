@@ -92,7 +92,11 @@ public final class RecoverRangeCommand extends BaseCommand {
             client.connectToLiveNode().confirmDisks(); // An override needs a metadata leader.
         }
         for (Recovery recovery : recoveries) {
-            client.connectToLiveNode().overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null);
+            AdminRetries.repeatUntilAccepted(
+                    getErrorOutput(),
+                    "the override is accepted",
+                    () -> client.connectToLiveNode()
+                            .overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null));
         }
         client.waitForStatus(
                 "the ranges have leaders",

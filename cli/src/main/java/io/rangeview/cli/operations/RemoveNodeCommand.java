@@ -1,7 +1,6 @@
 package io.rangeview.cli.operations;
 
 import io.rangeview.admin.AdminClient;
-import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.NodeSummary;
 import io.rangeview.cli.client.ClusterClient;
@@ -10,8 +9,6 @@ import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.console.Poller;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -35,7 +32,10 @@ public final class RemoveNodeCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
         ClusterClient client = connection.createClusterClient();
         List<NodeSummary> nodes = client.getStatus().nodes();
-        long nodeId = requestRemoval(client.connectToLiveNode());
+        AdminClient liveNode = client.connectToLiveNode();
+        long nodeId = AdminRetries.repeatUntilAccepted(
+                        getErrorOutput(), "the removal is accepted", () -> liveNode.removeNode(address))
+                .nodeId();
         getErrorOutput().println("Removing " + address + "; the removal continues if this command is interrupted.");
         if (isWaitSkipped) {
             return ExitCode.OK;
@@ -50,22 +50,5 @@ public final class RemoveNodeCommand extends BaseCommand {
                         .println("That was the dead member " + nodeId + ". Node " + other.id()
                                 + " runs at the same address, and is still a member."));
         return ExitCode.OK;
-    }
-
-    /** Returns the id of the member, once the cluster has accepted its removal. */
-    private long requestRemoval(AdminClient client) throws InterruptedException {
-        AtomicLong nodeId = new AtomicLong();
-        new Poller(getErrorOutput()).waitUntil("the removal is accepted", Poller.NO_TIMEOUT, () -> {
-            try {
-                nodeId.set(client.removeNode(address).nodeId());
-                return Optional.empty();
-            } catch (AdminException failure) {
-                if (failure.getStatusCode() != AdminException.HTTP_TOO_EARLY) {
-                    throw failure;
-                }
-                return Optional.of(String.valueOf(failure.getMessage()));
-            }
-        });
-        return nodeId.get();
     }
 }

@@ -1,6 +1,5 @@
 package io.rangeview.cluster.metadata;
 
-import io.rangeview.codec.FeatureVersions;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
@@ -12,6 +11,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;

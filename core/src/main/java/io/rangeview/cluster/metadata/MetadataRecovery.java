@@ -95,7 +95,7 @@ public final class MetadataRecovery {
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory(),
                 state.roleHistory(),
- point.roleVersion());
+                point.roleVersion());
         file.write(new MetadataSnapshot(
                         epoch,
                         new AppliedPosition(old.index(), old.term(), membership),
@@ -116,7 +116,7 @@ public final class MetadataRecovery {
                 state.lastBackgroundRepairMillis(),
                 state.statementHistory(),
                 state.roleHistory(),
- state.roleVersion());
+                state.roleVersion());
         file.write(new MetadataSnapshot(snapshot.epoch(), snapshot.position(), cloned, snapshot.recoveryHistory())
                 .toBytes());
     }
@@ -124,7 +124,9 @@ public final class MetadataRecovery {
     /** Returns the point that a recovery on the node with {@code file}, which must have joined, would start from. Blocks on the disk. */
     public static RecoveryPoint findRecoveryPoint(DurableFile file, RangeSchemaSource rangeSchemas) {
         return findRecoveryPoint(
-                MetadataSnapshot.readFrom(new ByteReader(Objects.requireNonNull(file.read()))).state(), rangeSchemas);
+                MetadataSnapshot.readFrom(new ByteReader(Objects.requireNonNull(file.read())))
+                        .state(),
+                rangeSchemas);
     }
 
     static RecoveryPoint findRecoveryPoint(MetadataState state, RangeSchemaSource rangeSchemas) {
@@ -141,7 +143,8 @@ public final class MetadataRecovery {
                 schema.version() % VERSION_GAP,
                 state.metadata().ranges().stream()
                         .mapToLong(placement -> placement.version() % VERSION_GAP)
-                        .sum(), state.roleVersion());
+                        .sum(),
+                state.roleVersion());
     }
 
     /** Commits {@code schema}, with builds for its new views. Fails unfinished restores, whose end may have been lost. */

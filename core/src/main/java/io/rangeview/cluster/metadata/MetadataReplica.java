@@ -169,14 +169,13 @@ final class MetadataReplica implements StateMachine {
                 || snapshot.getMetadata().findRemovedNode(runtime.nodeId()) != null) {
             installIfNewer(snapshot);
         } else if (!isCheckingRecovery) {
-            checkRecovery(
-                    applied.state(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
+            checkRecovery(applied.state(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
         }
     }
 
     /** Installs {@code snapshot} of a new epoch, or stops the node if it lacks a change that this node knows. */
     private void checkRecovery(MetadataState localState, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
- ClusterMetadata local = localState.metadata();
+        ClusterMetadata local = localState.metadata();
         List<RangePlacement> ranges = snapshot.getMetadata().ranges();
         boolean revertsOverride = IntStream.range(
                         0, Math.min(ranges.size(), local.ranges().size()))

@@ -44,7 +44,9 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
                 epoch,
                 position,
                 state.replaceRanges(RangeMapCodec.readRanges(reader)),
-                formatVersion == FORMAT_VERSION ? RecoveryHistory.EMPTY : RecoveryHistory.readFrom(reader, formatVersion == ROLE_FORMAT_VERSION));
+                formatVersion == FORMAT_VERSION
+                        ? RecoveryHistory.EMPTY
+                        : RecoveryHistory.readFrom(reader, formatVersion == ROLE_FORMAT_VERSION));
     }
 
     @Override

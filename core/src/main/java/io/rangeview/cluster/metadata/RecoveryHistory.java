@@ -12,18 +12,22 @@ record RecoveryHistory(List<Recovery> recoveries) {
     record Recovery(int previousEpoch, RecoveryPoint point) {}
 
     static RecoveryHistory readFrom(ByteReader reader, boolean hasRoleVersions) {
-        return new RecoveryHistory(reader.readList(input ->
-                new Recovery(input.readVarInt(), new RecoveryPoint(input.readVarLong(), input.readVarLong(), hasRoleVersions ? input.readVarLong() : 0))));
+        return new RecoveryHistory(reader.readList(input -> new Recovery(
+                input.readVarInt(),
+                new RecoveryPoint(
+                        input.readVarLong(), input.readVarLong(), hasRoleVersions ? input.readVarLong() : 0))));
     }
 
     void writeTo(ByteWriter writer) {
         boolean hasRoleVersions = hasRoleVersions();
-        writer.writeList(
-                recoveries,
-                (recovery, output) -> { output.writeVarLong(recovery.previousEpoch())
-                        .writeVarLong(recovery.point().schemaVersion())
-                        .writeVarLong(recovery.point().rangeMapVersion());
- if (hasRoleVersions) { output.writeVarLong(recovery.point().roleVersion()); } });
+        writer.writeList(recoveries, (recovery, output) -> {
+            output.writeVarLong(recovery.previousEpoch())
+                    .writeVarLong(recovery.point().schemaVersion())
+                    .writeVarLong(recovery.point().rangeMapVersion());
+            if (hasRoleVersions) {
+                output.writeVarLong(recovery.point().roleVersion());
+            }
+        });
     }
 
     /** Returns whether the encoding has the role versions. Only feature version 7 raises those. */

@@ -9,10 +9,13 @@ package io.rangeview.cluster.metadata;
  */
 public record RecoveryPoint(long schemaVersion, long rangeMapVersion, long roleVersion) {
     public String describeVersions() {
-        return "schema version " + schemaVersion + ", range map version " + rangeMapVersion + " and role version " + roleVersion;
+        return "schema version " + schemaVersion + ", range map version " + rangeMapVersion + " and role version "
+                + roleVersion;
     }
 
     boolean includesChangesOf(RecoveryPoint other) {
-        return schemaVersion >= other.schemaVersion && rangeMapVersion >= other.rangeMapVersion && roleVersion >= other.roleVersion;
+        return schemaVersion >= other.schemaVersion
+                && rangeMapVersion >= other.rangeMapVersion
+                && roleVersion >= other.roleVersion;
     }
 }

@@ -1,10 +1,5 @@
 package io.rangeview.simulation.availability;
 
-import io.rangeview.cluster.role.Grant;
-import io.rangeview.cluster.role.Permission;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
 import static io.rangeview.simulation.cluster.ClusterFixtures.confirmDisks;
 import static io.rangeview.simulation.cluster.ClusterFixtures.findMetadataLeader;
@@ -19,6 +14,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
@@ -44,7 +41,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Three of five nodes are lost, and the metadata is recovered from a survivor that had missed a change. */
 final class OutdatedMetadataRecoveryTest {

@@ -9,11 +9,15 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.request.RowOperation;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -30,12 +34,13 @@ final class OverrideBesideWitnessTest {
             NodeOptions.DEFAULT,
             ShipmentCluster.LARGE_LOG_OPTIONS);
 
+    private final List<Machine> voters =
+            cluster.getCluster().getLatestMetadata().ranges().getFirst().getVoters().stream()
+                    .map(nodeId -> findMachine(cluster, nodeId))
+                    .toList();
+
     @Test
-    @ExpectedFailure(message = "[rows after the override]")
     void survivorTakesTheWritesOfTheWitness() {
-        List<Machine> voters = cluster.getCluster().getLatestMetadata().ranges().getFirst().getVoters().stream()
-                .map(nodeId -> findMachine(cluster, nodeId))
-                .toList();
         Machine survivor = voters.get(2);
         survivor.stop();
         cluster.writeRows(voters.getFirst(), ROW_COUNT, 1, 10);
@@ -44,16 +49,59 @@ final class OverrideBesideWitnessTest {
         survivor.start();
         cluster.runFor(Duration.ofSeconds(10));
 
+        overrideRange(survivor);
+
+        assertThat(readDrivers(survivor)).as("rows after the override").hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void copyReplacesTheEntriesOfADeposedLeaderAndSurvivesACrash() {
+        Machine survivor = voters.getFirst();
+        cluster.writeRows(survivor, ROW_COUNT, 1, 10);
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((senderId, _, channel, _) -> channel == Channel.RAFT && senderId == getNodeId(survivor));
+        cluster.startWrite(
+                survivor,
+                ROW_COUNT,
+                List.of(new RowOperation.Upsert(List.of(Values.encodeInt(ROW_COUNT)), true, List.of())));
+        cluster.runFor(Duration.ofMillis(100));
+        survivor.crash();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.writeRows(voters.get(1), ROW_COUNT, 2, 10);
+        cluster.runFor(Duration.ofSeconds(1));
+        Stream.of(1, 2, 3).map(voters::get).forEach(Machine::retire);
+        voters.get(4).crash();
+        List.of(survivor, voters.get(4)).forEach(Machine::start);
+        cluster.waitUntil("the copy is pending", () -> isCopyPending(survivor));
+        cluster.waitUntil("the copy has ended", () -> !isCopyPending(survivor));
+        voters.get(4).retire();
+        survivor.crash();
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        overrideRange(survivor);
+
+        assertThat(readDrivers(survivor)).hasSize(ROW_COUNT).containsOnly(2);
+    }
+
+    private static boolean isCopyPending(Machine machine) {
+        NodeStatus status = machine.getStatus();
+        return status != null && status.quorums().stream().anyMatch(QuorumStatus::isLogCopyPending);
+    }
+
+    private void overrideRange(Machine survivor) {
         var override = new MetadataCommand.OverrideRange(0, 0, getNodeId(survivor), true);
         survivor.callNode(node -> node.getMetadataService().confirmDisks());
         CommandResult result = cluster.waitFor(
                 cluster.call(survivor, node -> node.getMetadataService().submit(override)));
         assertThat(result).isEqualTo(CommandResult.ACCEPTED);
         cluster.runFor(Duration.ofSeconds(30));
+    }
 
-        assertThat(ClusterFixtures.readRange(cluster, survivor, Shipments.TABLE, 0)
-                        .size())
-                .as("rows after the override")
-                .isEqualTo(ROW_COUNT);
+    private List<Integer> readDrivers(Machine machine) {
+        return ShipmentCluster.listValues(
+                ClusterFixtures.readRange(cluster, machine, Shipments.TABLE, 0), Shipments.DRIVER);
     }
 }

@@ -16,6 +16,7 @@ import io.rangeview.cluster.LeaveCause;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.table.replica.SurvivorCheck;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and changes to its nodes and ranges. Every method blocks. */
@@ -104,7 +106,9 @@ final class ClusterOperations {
         long survivorId = selectMember(
                         listMembersAt(metadata, survivorAddress), candidate -> node.isReachable(candidate.getId()))
                 .getId();
-        int epoch = metadata.ranges().get((int) range).epoch();
+        RangePlacement placement = metadata.ranges().get((int) range);
+        checkSurvivorHasLatestLog((int) range, placement, survivorId);
+        int epoch = placement.epoch();
         metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
         return new MessageResponse(
                 "range " + range + " continues from " + survivorAddress + " in epoch " + (epoch + 1));
@@ -116,6 +120,24 @@ final class ClusterOperations {
             return InetAddress.ofLiteral(String.valueOf(text));
         } catch (IllegalArgumentException _) {
             throw new AdminException(HTTP_BAD_REQUEST, "expected an IP address, got '" + text + "'");
+        }
+    }
+
+    /** The override deletes the logs of the other members, which can hold acknowledged writes that the survivor lacks. */
+    private void checkSurvivorHasLatestLog(int range, RangePlacement placement, long survivorId) {
+        boolean hasOtherLiveMember = Stream.concat(
+                        placement.getVoters().stream(), placement.getVotersAfterMove().stream())
+                .anyMatch(nodeId -> nodeId != survivorId && node.isReachable(nodeId));
+        if (!hasOtherLiveMember || !node.isReachable(survivorId)) {
+            return;
+        }
+        NodeStatus status = collectStatuses().get(survivorId);
+        if (status == null
+                || status.quorums().stream()
+                        .anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
+            throw new AdminException(
+                    AdminException.HTTP_TOO_EARLY,
+                    "the survivor of range " + range + " is copying the log of another live member");
         }
     }
 
