@@ -6,11 +6,13 @@
 
 **Cause.** `RecoveryPoint` had the versions of the schema and the range map, but none of the roles, so node 2 did not refuse the older state. Revoked grants and changed passwords returned likewise.
 
-**Fix.** From feature version 7, the metadata counts the entries that change any role, grant or password. The count is part of the recovery point and of the epoch. So
+**Fix.** From feature version 7, the metadata counts the entries that drop or alter a role, or remove a grant. The count is part of the recovery point and of the epoch. So
 [a survivor that is ahead exits](../membership/outdated-metadata-recovery.md), and a second recovery on it replaces the first. Grants that the recovery itself adapts to a
 newer schema do not count, since they would hide a missed revocation.
 
 **Rejected.** The metadata version needs no new field. But it rises with each report of a job, so nearly every other survivor would refuse, and the 31-bit epoch would overflow.
+The first version also counted new roles and grants, whose loss gives nobody access. A node that had created a role after the first recovery then refused the second, and had to be emptied
+(`RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`).
 
 **Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
 

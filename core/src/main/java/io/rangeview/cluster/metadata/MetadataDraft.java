@@ -16,6 +16,7 @@ import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,16 @@ final class MetadataDraft {
 
     private boolean isRoleChangeCounted(ClusterMetadata metadata) {
         return original.features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
-                && !metadata.roles().equals(original.roles());
+                && !metadata.roles().equals(original.roles())
+                && original.roles().stream().anyMatch(role -> !keepsAccess(role, metadata.findRole(role.name())));
+    }
+
+    /** Returns whether {@code newRole} differs from {@code oldRole} only by further grants. */
+    private static boolean keepsAccess(Role oldRole, @Nullable Role newRole) {
+        return newRole != null
+                && (newRole.equals(oldRole)
+                        || (newRole.withGrants(oldRole.grants()).equals(oldRole)
+                                && Set.copyOf(newRole.grants()).containsAll(oldRole.grants())));
     }
 
     private @Nullable RoleHistory computeRoleHistory(ClusterMetadata metadata) {

@@ -63,7 +63,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
  * @param statementHistory null until a statement is recorded
  * @param roleHistory null unless an archive job is unfinished
- * @param roleVersion the number of entries of feature version 7 or later that changed a role or a grant
+ * @param roleVersion the number of entries of feature version 7 or later that dropped or altered a role, or removed a grant
  */
 record MetadataState(
         ClusterMetadata metadata,
