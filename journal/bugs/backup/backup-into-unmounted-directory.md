@@ -12,4 +12,4 @@ Two related faults also cost restorable times. After the newest manifest was del
 
 **Test.** `ArchiveTest` (`keepsChangesAndFailsBackupWhileDirectoryIsUnmounted` and the three after it), `BackupIT.refusesBackupIntoUnmountedDirectoryOfArchive`.
 
-**Cost.** To reuse an emptied location, cancel its archive job first. Without a job, an empty mount point still looks like a new location.
+**Cost.** To reuse an emptied location, cancel its archive job first. [Ended jobs count too](backup-through-link-to-unmounted-directory.md).

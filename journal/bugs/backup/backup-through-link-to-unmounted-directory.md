@@ -4,8 +4,13 @@
 
 **How it showed.** While the directory of a continuous backup was unmounted, a `backup --to` that named it through a symbolic link succeeded. The archive continued in the mount point and reported no problem. After the remount that backup was not listed. No history was lost.
 
-**Cause.** `BackupOperations.prepareLocation` compares the locations of the unfinished jobs as text. It finds none, and writes a new owner file.
+**Cause.** `BackupOperations.prepareLocation` compared locations as text, and only with unfinished jobs. So a nightly backup into an empty mount point succeeded too.
 
-**Fix.** None yet, and none was tried. Comparing real paths would cover links, but not bind mounts.
+**Fix.** An empty directory is refused if any job of the history has used it, unless the request has `--new-location`. `LocationJobs` compares directories by device and inode, which covers links and bind mounts, and absent ones by their names and
+nearest existing ancestors. Another location that hangs counts as different after 2 s. From feature version 7, the history keeps the last job of each of eight locations.
 
-**Test.** `BackupIT.refusesBackupThroughLinkToUnmountedDirectoryOfArchive`, which is expected to fail.
+**Rejected.** Real paths miss bind mounts. A list of locations in the metadata would need a new command, and would not know those of 0.4.0.
+
+**Test.** `BackupIT.refusesBackupThroughLinkToUnmountedDirectoryOfArchive` and `refusesBackupIntoUnmountedDirectoryOfEndedBackup`, `JobTransitionsTest.keepsTheLastBackupOfEachLocationInAFullHistory`.
+
+**Cost.** A script that empties its directory needs the option. A path that the cluster has never used is still taken for a new location.

@@ -10,6 +10,6 @@
 
 **Cost.** Those refusals, which apply to every table of the time. A chain of such transactions across ranges takes one iteration of the cut for each link, and over 32 are refused.
 
-**Still open.** Before feature version 7 a task cannot name exact times, so the bound still rises. The simulation has no new check for this bug.
+**Before feature version 7** a task cannot name exact times, so such a time is refused, and the error names `upgrade --finalize`. The same archive then restores it. A task that runs on a node of 0.4.0 still raises the bound.
 
-**Test.** `CutSelectorTest.raisesNoBoundForLaterBatchThatSelectedWriteFollows` and the two `refusesTimeWhoseLaterBatch` tests. `raisesNoBoundForLaterBatchBeforeFeatureVersion7` is expected to fail. `reportsLaterTransactionThatSelectedRowsDependOn` required the raised bound, and now requires the exact time.
+**Test.** `CutSelectorTest.raisesNoBoundForLaterBatchThatSelectedWriteFollows` and the two `refusesTimeWhoseLaterBatch` tests. `refusesTimeThatDependsOnLaterBatchBeforeFeatureVersion7` covers the older version. `reportsLaterTransactionThatSelectedRowsDependOn` required the raised bound, and now requires the exact time.

@@ -7,7 +7,7 @@
 **Cause.** A part that is prepared before the range's schema entry runs after it, in the retained table. That table had no stream. The later steps of a large delete ran there too.
 
 **Fix.** The rule: a range records a truncation after every write that precedes it. While the old table has a part or an unfinished delete, the range defers the record (`DeferredTruncations`,
-in the checkpoint). The old table meanwhile records its changes, the new one postpones writes and prepares, and reads of that range's stream are retried. An expired `undrop_retention` releases
+in the checkpoint). The old table meanwhile records its changes, the new one keeps them in a [backlog](writes-after-truncate-refused.md), and reads of that range's stream are retried. An expired `undrop_retention` releases
 such a table only after the ranges have applied their parts. It needs feature version 7.
 
 **Rejected.** A range cannot abort a prepared part by itself. Changes with the old generation after the `truncate` row would be dropped by the client jar of 0.4.0, and misapplied by other consumers.
@@ -15,9 +15,8 @@ Holding back the schema entry would block the range's other tables.
 
 **Checked elsewhere.** The archive logs the rows of retained tables. A queued write of the old table is refused as stale, and runs again on the new one.
 
-**Not covered.** If the old table is released while a part is still open ([a nearly full disk, or a limit on retained tables](released-table-drops-changes.md)), that part is applied nowhere, and is in no stream.
-The `truncate` that follows covers its rows.
+An [early release](released-table-drops-changes.md) of the old table expires the cursors.
 
 **Test.** `TruncatedStreamTest`, and `ChangeStreamTest.recordsATruncationAfterTheRestOfAnEarlierDelete`. Both fail without the deferral.
 
-**Cost.** In a table with a stream, a range takes no write after a `TRUNCATE` until the earlier batches and deletes in it have finished. The statement waited for the batches already, but a delete of many rows now delays them too: after one of 200,000 rows, writes were `Unavailable` for 3.7 s on a busy machine.
+**Cost.** A range's stream cannot be read after a `TRUNCATE` until the earlier batches and deletes in it have finished.

@@ -6,6 +6,9 @@
 
 **Cause.** `InetAddress` converts an IPv4-mapped address. Zero-length values became null, and the duration `0s` an empty string.
 
-**Fix.** A mapped address keeps its prefix, a zero-length value of a type that becomes a string is the empty string, and `0s` is `0s`. **Still open:** a zero-length number or timestamp becomes null, because its Connect schema has no other value for it. As a clustering value, it gives the key of the static row.
+**Fix.** A mapped address keeps its prefix, a zero-length value of a type that becomes a string is the empty string, and `0s` is `0s`. A zero-length number or timestamp stays null, because its Connect schema has no other value for it. A record key with one, which equalled that of the static row,
+gets the further field `rangeview_zero_length`. Only such keys have it, so every other key keeps its bytes and its Kafka partition. A substitute value would have collided with a real one.
 
-**Test.** `ValueConverterTest`, with one expected failure.
+**Cost.** Such a row's key changes once. A zero-length value inside a tuple or user type of a key still equals a null there.
+
+**Test.** `ValueConverterTest`, and `ConnectorIT.aRowWithAZeroLengthClusteringValueHasAnotherKeyThanTheStaticRow`, which replaces an expected failure that asked for a substitute value.

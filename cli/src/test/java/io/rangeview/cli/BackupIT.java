@@ -16,7 +16,6 @@ import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -120,11 +119,27 @@ class BackupIT {
         } finally {
             runCommand("jobs", "cancel", jobId).assertSuccess();
         }
-        runCommand("backup", "--to", location).assertSuccess();
+        runCommand("backup", "--to", location, "--new-location").assertSuccess();
     }
 
     @Test
-    @ExpectedFailure(message = "[exit code of the backup through the link]")
+    void refusesBackupIntoUnmountedDirectoryOfEndedBackup() throws Exception {
+        Path mountPoint = directory.resolve("disk");
+        runCommand("backup", "--to", mountPoint.resolve("nightly")).assertSuccess();
+        Path link = Files.createSymbolicLink(directory.resolve("disk-link"), mountPoint);
+        Files.move(mountPoint, directory.resolve("mounted-disk"));
+        Files.createDirectories(mountPoint);
+
+        runCommand("backup", "--to", mountPoint.resolve("nightly")).assertFailure(1, "--new-location");
+        runCommand("backup", "--to", link.resolve("nightly")).assertFailure(1, "--new-location");
+        assertThat(mountPoint).isEmptyDirectory();
+
+        runCommand("backup", "--to", mountPoint.resolve("nightly"), "--new-location")
+                .assertSuccess();
+        runCommand("backup", "--to", link.resolve("nightly")).assertSuccess();
+    }
+
+    @Test
     void refusesBackupThroughLinkToUnmountedDirectoryOfArchive() throws Exception {
         Path location = directory.resolve("mount");
         runCommand("backup", "--to", location, "--continuous").assertSuccess();

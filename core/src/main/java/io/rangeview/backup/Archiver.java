@@ -35,6 +35,7 @@ final class Archiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(2);
     private static final long BACKUP_INTERVAL_MICROS = TimeUnit.DAYS.toMicros(1);
     private static final long MIN_BACKUP_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -51,7 +52,11 @@ final class Archiver {
     /** The newest backup that this archiver has considered. */
     private @Nullable String lastBackupName;
 
+    /** The last intact round of a series that has lost a segment. The next cycle makes that series end there. */
+    private @Nullable SeriesWriter rewoundSeries;
+
     private int cycleCount;
+    private int checkCount;
 
     Archiver(Driver driver, ArchiveProgress progress) {
         this.driver = driver;
@@ -64,6 +69,10 @@ final class Archiver {
 
     /** Runs until the driver's steps are cancelled. */
     void startCycles() {
+        var _ = driver.steps()
+                .repeatStep(() -> driver.steps()
+                        .awaitDelay(CHECK_INTERVAL_NANOS)
+                        .thenCompose(_ -> checkNextSeries().handle((_, _) -> true)));
         var _ = driver.steps().repeatStep(() -> {
             long startNanos = driver.environment().runtime().getNowNanos();
             return checkLocation()
@@ -85,6 +94,44 @@ final class Archiver {
         });
     }
 
+    /** Alternates between the current series and each of the location's. It runs beside the cycles, because it lists every range. */
+    private CompletableFuture<?> checkNextSeries() {
+        int checkIndex = checkCount++;
+        return checkLocation().thenCompose(sizesByName -> {
+            List<String> names = Manifest.listBackupNames(sizesByName);
+            if (names.isEmpty() || rewoundSeries != null) {
+                return CompletableFuture.allOf();
+            }
+            String name = checkIndex % 2 == 0 && series != null
+                    ? series.getBackupName()
+                    : names.get(checkIndex / 2 % names.size());
+            return SeriesChecker.checkSeries(driver, name).thenAccept(writer -> rewoundSeries = writer.orElse(null));
+        });
+    }
+
+    /** The current series then archives its images again, or finds a gap and needs a backup. A series that was pruned has no round. */
+    private CompletableFuture<?> rewindSeries() {
+        SeriesWriter writer = rewoundSeries;
+        if (writer == null) {
+            return completedFuture(true);
+        }
+        rewoundSeries = null;
+        String name = writer.getBackupName();
+        return driver.listRounds(name)
+                .thenCompose(found -> found.rounds().isEmpty()
+                        ? CompletableFuture.allOf()
+                        : writer.rewindSeries(found.rounds().getLast()).thenRun(() -> {
+                            LOGGER.warn(
+                                    "The archive of backup {} at {} has lost a file, and now ends at {}",
+                                    name,
+                                    driver.getOptions().location(),
+                                    Instant.EPOCH.plus(writer.getLastRound().endMicros(), ChronoUnit.MICROS));
+                            if (series != null && series.getBackupName().equals(name)) {
+                                series = writer;
+                            }
+                        }));
+    }
+
     private CompletableFuture<Map<String, Long>> checkLocation() {
         var ownerFile = new OwnerFile(driver.getMetadata().identity().clusterId());
         return driver.steps()
@@ -95,6 +142,7 @@ final class Archiver {
     private CompletableFuture<Void> runCycle(Map<String, Long> sizesByName) {
         List<String> backupNames = Manifest.listBackupNames(sizesByName);
         return selectSeries(backupNames)
+                .thenCompose(_ -> rewindSeries())
                 .thenCompose(_ -> writeRound())
                 .thenCompose(_ -> switchSeries() ? writeRound() : completedFuture(true))
                 .thenRun(() -> {

@@ -34,14 +34,14 @@ public final class RestorePlan {
     private final List<Table> sourceTables;
 
     public RestorePlan(Schema source, BackupOptions options) {
-        this.source = source;
+        this.source = HiddenKeyspace.renameKeyspace(source);
         this.options = options;
-        List<Table> tables = source.listNamedTables().stream()
+        List<Table> tables = this.source.listNamedTables().stream()
                 .filter(table -> !table.isView())
                 .toList();
         this.sourceTables = tables.stream()
-                .filter(table ->
-                        options.table() == null || table.getQualifiedName().equals(options.table()))
+                .filter(table -> options.table() == null
+                        || table.getQualifiedName().equals(HiddenKeyspace.renameTable(options.table())))
                 .toList();
         if (options.table() != null && sourceTables.isEmpty()) {
             throw createInvalid("the backup has no table " + options.table() + "; its tables are "

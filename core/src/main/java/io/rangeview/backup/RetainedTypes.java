@@ -46,17 +46,27 @@ record RetainedTypes(Removal removal, List<String> newTypeNames) {
     }
 
     private static CqlType renameType(CqlType type, UserType oldType, String newName) {
+        return mapUserTypes(
+                type,
+                userType -> oldType.hasSameName(userType)
+                        ? new UserType(
+                                userType.keyspace(),
+                                newName,
+                                userType.fieldNames(),
+                                userType.fieldTypes(),
+                                userType.isFrozen())
+                        : userType);
+    }
+
+    /** Applies {@code mapper} to each user type in {@code type}, innermost first. */
+    static CqlType mapUserTypes(CqlType type, UnaryOperator<UserType> mapper) {
         List<CqlType> subtypes = type.getSubtypes().stream()
-                .map(subtype -> renameType(subtype, oldType, newName))
+                .map(subtype -> mapUserTypes(subtype, mapper))
                 .toList();
         return switch (type) {
             case UserType userType ->
-                new UserType(
-                        userType.keyspace(),
-                        oldType.hasSameName(type) ? newName : userType.name(),
-                        userType.fieldNames(),
-                        subtypes,
-                        userType.isFrozen());
+                mapper.apply(new UserType(
+                        userType.keyspace(), userType.name(), userType.fieldNames(), subtypes, userType.isFrozen()));
             case CollectionType collection -> new CollectionType(collection.kind(), subtypes, collection.isFrozen());
             case TupleType _ -> new TupleType(subtypes);
             default -> type;

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the keys and values of the records of one layout. A value has the fields that {@code rangeview changes} prints. */
 final class RecordConverter {
+    private static final String ZERO_LENGTH_FIELD = "rangeview_zero_length";
+
     private final ChangeLayout layout;
     private final Map<String, ValueConverter> convertersByName = new HashMap<>();
     private final Schema keySchema;
@@ -60,8 +62,40 @@ final class RecordConverter {
         return valueSchema;
     }
 
+    /**
+     * Returns the key of the record, whose schema is {@link #getKeySchema} unless a key column has a zero-length value that becomes null. The key
+     * then names those columns in a further field, because null stands for the static row.
+     */
     @Nullable
-    Struct convertKey(Change change) {
+    Struct convertRecordKey(Change change) {
+        Struct key = convertKey(change);
+        return key == null
+                ? null
+                : addZeroLengthColumns(
+                        key,
+                        layout.getKeyColumns().stream()
+                                .filter(column -> key.get(column.getName()) == null
+                                        && change.getRow().getBytesUnsafe(column.getOldIndex()) != null)
+                                .map(ChangeColumn::getName)
+                                .toList());
+    }
+
+    private static Struct addZeroLengthColumns(Struct key, List<String> columnNames) {
+        if (columnNames.isEmpty()) {
+            return key;
+        }
+        SchemaBuilder builder = SchemaBuilder.struct().name(key.schema().name()).optional();
+        key.schema().fields().forEach(field -> builder.field(field.name(), field.schema()));
+        builder.field(
+                ZERO_LENGTH_FIELD,
+                SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build());
+
+        var extendedKey = new Struct(builder.build());
+        key.schema().fields().forEach(field -> extendedKey.put(field.name(), key.get(field)));
+        return extendedKey.put(ZERO_LENGTH_FIELD, columnNames);
+    }
+
+    private @Nullable Struct convertKey(Change change) {
         return change.getOperation() == Change.Operation.TRUNCATE
                 ? null
                 : convertRow(change, keySchema, layout.getKeyColumns(), ChangeColumn::getOldIndex);

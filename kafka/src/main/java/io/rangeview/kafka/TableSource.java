@@ -165,12 +165,13 @@ final class TableSource {
                         CURSOR_KEY,
                         change.getCursor());
             }
+            Struct key = converter.convertRecordKey(change);
             records.add(new SourceRecord(
                     sourcePartition,
                     offset,
                     topic,
-                    converter.getKeySchema(),
-                    converter.convertKey(change),
+                    key == null ? converter.getKeySchema() : key.schema(),
+                    key,
                     converter.getValueSchema(),
                     converter.convertValue(change)));
         }

@@ -80,6 +80,35 @@ class ConnectorIT {
     }
 
     @Test
+    void aRowWithAZeroLengthClusteringValueHasAnotherKeyThanTheStaticRow() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            kafka.startBroker();
+            kafka.startWorker(false);
+            startCluster();
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE k.t (id int, due timestamp, depot int STATIC, PRIMARY KEY (id, due)) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id, depot) VALUES (0, 7);
+                    INSERT INTO k.t (id, due) VALUES (0, blobAsTimestamp(0x));
+                    INSERT INTO k.t (id, due) VALUES (0, 0);""");
+            createConnector(kafka, Map.of());
+
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                assertThat(readRecords(consumer, 3))
+                        .extracting(ConsumerRecord::key)
+                        .containsExactly(
+                                "{\"id\":0,\"due\":null}",
+                                "{\"id\":0,\"due\":null,\"rangeview_zero_length\":[\"due\"]}",
+                                "{\"id\":0,\"due\":0}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
     void aConnectorThatStartedAtLatestDeliversTheChangesOfItsDowntime() throws Exception {
         try (var kafka = new KafkaProcesses(directory, HOST)) {
             kafka.startBroker();

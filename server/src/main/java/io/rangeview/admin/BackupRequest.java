@@ -1,10 +1,11 @@
 package io.rangeview.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a backup or a restore. A backup takes only {@code location}, {@code continuous} and {@code keepSeconds}.
+ * Starts a backup or a restore. A backup takes only {@code location}, {@code continuous}, {@code keepSeconds} and {@code newLocation}.
  *
  * @param location an absolute directory that all nodes share, or {@code s3://BUCKET/PREFIX}
  * @param backup the name of the backup to restore; null means the newest
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param at the ISO 8601 time to restore, instead of a backup
  * @param continuous also archive all later changes
  * @param keepSeconds delete the backups that no restore within this period needs; 0 deletes none
+ * @param newLocation accept a directory that has lost the backups that this cluster wrote there
  */
 public record BackupRequest(
         @Nullable String location,
@@ -25,7 +27,8 @@ public record BackupRequest(
         boolean verifyOnly,
         @Nullable String at,
         boolean continuous,
-        long keepSeconds) {
+        long keepSeconds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newLocation) {
     /** Creates the request for a restore of a backup without its archive. */
     public BackupRequest(
             @Nullable String location,
@@ -34,16 +37,30 @@ public record BackupRequest(
             @Nullable String targetTable,
             boolean skipViews,
             boolean verifyOnly) {
-        this(location, backup, table, targetTable, skipViews, verifyOnly, null, false, 0);
+        this(location, backup, table, targetTable, skipViews, verifyOnly, null, false, 0, false);
     }
 
     public static BackupRequest createForBackup(@Nullable String location, boolean isContinuous, long keepSeconds) {
-        return new BackupRequest(location, null, null, null, false, false, null, isContinuous, keepSeconds);
+        return new BackupRequest(location, null, null, null, false, false, null, isContinuous, keepSeconds, false);
+    }
+
+    public BackupRequest withNewLocation(boolean isNew) {
+        return new BackupRequest(
+                location, backup, table, targetTable, skipViews, verifyOnly, at, continuous, keepSeconds, isNew);
     }
 
     public BackupRequest withTime(Instant time) {
         return new BackupRequest(
-                location, backup, table, targetTable, skipViews, verifyOnly, time.toString(), continuous, keepSeconds);
+                location,
+                backup,
+                table,
+                targetTable,
+                skipViews,
+                verifyOnly,
+                time.toString(),
+                continuous,
+                keepSeconds,
+                newLocation);
     }
 
     /** Returns the request for a backup, or for a restore of the whole newest backup. */

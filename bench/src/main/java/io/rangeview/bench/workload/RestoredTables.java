@@ -6,6 +6,7 @@ import io.rangeview.bench.history.ClientShare;
 import io.rangeview.bench.history.ShipmentModel;
 import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadOptions;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -13,16 +14,16 @@ import java.util.TreeMap;
 public final class RestoredTables {
     private RestoredTables() {}
 
-    /** Passes the base table and all views to {@code checker}, and returns their row counts by name. */
+    /** Passes the base table and {@code views} to {@code checker}, and returns their row counts by name. */
     public static SortedMap<String, Integer> checkTables(
-            ConnectionOptions connection, WorkloadOptions options, RestoreChecker checker) {
+            ConnectionOptions connection, WorkloadOptions options, RestoreChecker checker, List<ShipmentView> views) {
         var schema = new ShipmentSchema(options.keyspace(), options.profile());
         try (CqlSession session = DriverSessions.openSession(connection, schema.keyspace())) {
             var client = new ShipmentClient(session, schema, new ShipmentModel(options));
             SortedMap<String, Integer> rowCountsByTable = new TreeMap<>();
             var baseScanner = new TableScanner(client, schema, null, ClientShare.ALL);
             rowCountsByTable.put(Workload.BASE_TABLE_NAME, checker.checkBaseTable(baseScanner::scanRows));
-            for (ShipmentView view : ShipmentView.values()) {
+            for (ShipmentView view : views) {
                 var scanner = new TableScanner(client, schema, view, ClientShare.ALL);
                 rowCountsByTable.put(view.getTableName(), checker.checkView(view, scanner::scanRows));
             }

@@ -73,14 +73,8 @@ final class ActivityRunner {
     }
 
     private void startBuild() throws InterruptedException {
-        context.schemaLock().lock();
-        try {
-            workload.dropView(view);
-            setCopyChunkDelay(COPY_CHUNK_DELAY);
-            workload.createView(view);
-        } finally {
-            context.schemaLock().unlock();
-        }
+        setCopyChunkDelay(COPY_CHUNK_DELAY);
+        context.viewAbsences().recreateView(view, () -> workload.dropView(view), () -> workload.createView(view));
         workload.startReadingBuildingView(view);
         context.sleepBetween(0, 1);
         recordProgress();

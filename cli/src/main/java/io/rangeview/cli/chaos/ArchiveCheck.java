@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.admin.BackupRequest;
 import io.rangeview.admin.BackupStatus;
 import io.rangeview.bench.checker.RestoreChecker;
+import io.rangeview.bench.history.ShipmentView;
 import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.history.WriteRecord;
 import io.rangeview.bench.workload.ConnectionOptions;
@@ -15,15 +16,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a continuous backup during the faults. It then restores random times, and compares the rows with the workload's record of each. */
@@ -38,12 +40,12 @@ final class ArchiveCheck implements AutoCloseable {
     private final Path location;
     private final WriteRecord record;
     private final Timeline timeline;
-    private final Lock schemaLock;
+    private final ViewAbsences viewAbsences;
     private final SplittableRandom random;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
 
-    /** A uniform sample of the run's times. */
-    private final Map<Integer, Sample> samplesByIndex = new TreeMap<>();
+    /** A uniform sample of the run's times, and at {@link #RESTORE_COUNT} the last time at which a view was absent. */
+    private final Map<Integer, Sample> samplesByIndex = new ConcurrentSkipListMap<>();
 
     private int candidateCount;
     private @Nullable BatchLoad batchLoad;
@@ -51,12 +53,17 @@ final class ArchiveCheck implements AutoCloseable {
     private record Sample(Instant time, RestoreChecker checker) {}
 
     ArchiveCheck(
-            ChaosCluster cluster, Path location, WriteRecord record, Timeline timeline, Lock schemaLock, long seed) {
+            ChaosCluster cluster,
+            Path location,
+            WriteRecord record,
+            Timeline timeline,
+            ViewAbsences viewAbsences,
+            long seed) {
         this.cluster = cluster;
         this.location = location.toAbsolutePath();
         this.record = record;
         this.timeline = timeline;
-        this.schemaLock = schemaLock;
+        this.viewAbsences = viewAbsences;
         this.random = new SplittableRandom(seed);
     }
 
@@ -67,6 +74,7 @@ final class ArchiveCheck implements AutoCloseable {
                 .connectToLiveNode()
                 .startBackup(BackupRequest.createForBackup(location.toString(), true, 0));
         waitUntilArchived();
+        viewAbsences.setAbsenceListener(() -> samplesByIndex.put(RESTORE_COUNT, takeSample()));
         long intervalMillis = SAMPLE_INTERVAL.toMillis();
         var _ = sampler.scheduleWithFixedDelay(this::sampleTime, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
@@ -85,7 +93,8 @@ final class ArchiveCheck implements AutoCloseable {
                     .waitUntilDone(cluster.createClient().connectToLiveNode().startRestore(request));
             cluster.waitUntilSettled();
             timeline.recordEvent("restored " + sample.time() + ": "
-                    + RestoredTables.checkTables(connection, options, sample.checker()));
+                    + RestoredTables.checkTables(
+                            connection, options, sample.checker(), checkViews(connection, options, sample.time())));
             checkBatches(connection, sample.time());
             if (sample.checker().getViolations().totalCount() > 0) {
                 throw timeline.recordFailure(
@@ -101,6 +110,24 @@ final class ArchiveCheck implements AutoCloseable {
         sampler.close();
         if (batchLoad != null) {
             batchLoad.close();
+        }
+    }
+
+    /** Returns the restored views. */
+    private List<ShipmentView> checkViews(ConnectionOptions connection, WorkloadOptions options, Instant time) {
+        try (CqlSession session = openSession(connection)) {
+            List<String> names = session.execute(
+                            "SELECT view_name FROM system_schema.views WHERE keyspace_name = ?", options.keyspace())
+                    .map(row -> requireNonNull(row.getString(0)))
+                    .all();
+            List<ShipmentView> views = Stream.of(ShipmentView.values())
+                    .filter(view -> names.contains(view.getTableName()))
+                    .toList();
+            if (!Stream.of(ShipmentView.values())
+                    .allMatch(view -> viewAbsences.allowsState(view, time, views.contains(view)))) {
+                throw timeline.recordFailure(Promise.P1, "the restore of " + time + " has the views " + names);
+            }
+            return views;
         }
     }
 
@@ -126,18 +153,13 @@ final class ArchiveCheck implements AutoCloseable {
     }
 
     private Sample takeSample() {
-        schemaLock.lock();
-        try {
-            var checker = new RestoreChecker(record);
-            Instant time = Instant.now().plus(CLOCK_MARGIN);
-            while (Instant.now().isBefore(time.plus(CLOCK_MARGIN))) {
-                LockSupport.parkNanos(CLOCK_MARGIN.toNanos());
-            }
-            checker.recordBackupEnd();
-            return new Sample(time, checker);
-        } finally {
-            schemaLock.unlock();
+        var checker = new RestoreChecker(record);
+        Instant time = Instant.now().plus(CLOCK_MARGIN);
+        while (Instant.now().isBefore(time.plus(CLOCK_MARGIN))) {
+            LockSupport.parkNanos(CLOCK_MARGIN.toNanos());
         }
+        checker.recordBackupEnd();
+        return new Sample(time, checker);
     }
 
     private void waitUntilArchived() throws InterruptedException {

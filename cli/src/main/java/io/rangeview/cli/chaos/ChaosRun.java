@@ -23,8 +23,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +38,7 @@ public final class ChaosRun {
     private final Path historyFile;
     private final PrintWriter output;
 
-    /** Held while a view is absent, so that the schema of each restored time has all views. */
-    private final Lock schemaLock = new ReentrantLock();
+    private final ViewAbsences viewAbsences = new ViewAbsences();
 
     public ChaosRun(ChaosOptions options, Path directory, PrintWriter output) {
         this.options = options;
@@ -98,7 +95,7 @@ public final class ChaosRun {
             var timeline = new Timeline(workload::recordNote, output);
             timeline.recordEvent(options.formatCommand());
             try (var archiveCheck = new ArchiveCheck(
-                    cluster, directory.resolve("archive"), record, timeline, schemaLock, options.seed())) {
+                    cluster, directory.resolve("archive"), record, timeline, viewAbsences, options.seed())) {
                 loadRows(workload, streamCheck);
                 if (options.isArchived()) {
                     archiveCheck.startArchive(connection, workloadOptions);
@@ -149,7 +146,7 @@ public final class ChaosRun {
                 TrafficOptions.ofRate(options.writesPerSecond()).withManifestPagePercent(manifestPagePercent));
         StatisticsWindow window = workload.openStatisticsWindow();
         for (Round round : Round.createSchedule(options)) {
-            new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline, schemaLock)).runRound();
+            new RoundRunner(RoundContext.createContext(round, cluster, workload, timeline, viewAbsences)).runRound();
             Statistics statistics = window.takeStatistics();
             timeline.recordEvent("%d writes acknowledged, %d reads checked, %d retried, errors %s"
                     .formatted(

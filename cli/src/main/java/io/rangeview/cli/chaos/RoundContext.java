@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.Lock;
 
 /**
  * What the steps of one round share.
@@ -20,7 +19,7 @@ record RoundContext(
         ChaosCluster cluster,
         Workload workload,
         Timeline timeline,
-        Lock schemaLock,
+        ViewAbsences viewAbsences,
         SplittableRandom random,
         LocalNode victim,
         LocalNode restoredNode) {
@@ -31,7 +30,7 @@ record RoundContext(
 
     /** Selects the nodes such that no range, and no metadata majority, loses two copies in one round. */
     static RoundContext createContext(
-            Round round, ChaosCluster cluster, Workload workload, Timeline timeline, Lock schemaLock) {
+            Round round, ChaosCluster cluster, Workload workload, Timeline timeline, ViewAbsences viewAbsences) {
         var random = new SplittableRandom(round.seed());
         List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, random);
@@ -43,7 +42,7 @@ record RoundContext(
                     : List.of(restoredNode);
             victim = candidates.get(random.nextInt(candidates.size()));
         }
-        return new RoundContext(round, cluster, workload, timeline, schemaLock, random, victim, restoredNode);
+        return new RoundContext(round, cluster, workload, timeline, viewAbsences, random, victim, restoredNode);
     }
 
     String getVictimName() {

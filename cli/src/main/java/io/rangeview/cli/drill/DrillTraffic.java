@@ -122,8 +122,9 @@ public final class DrillTraffic implements AutoCloseable {
 
     /** Compares the table and its views in {@code target}, into which a backup was restored, with the record. */
     void checkRestoredTables(ChaosCluster target, RestoreChecker checker) {
-        report.printResult(
-                "Restored rows: " + RestoredTables.checkTables(createConnectionOptions(target), options, checker));
+        report.printResult("Restored rows: "
+                + RestoredTables.checkTables(
+                        createConnectionOptions(target), options, checker, List.of(ShipmentView.values())));
         report.printResult("Wrong restored rows: " + checker.getViolations().totalCount());
         report.checkCondition(
                 checker.getViolations().totalCount() == 0,

@@ -46,6 +46,9 @@ public final class BackupCommand extends BackupJobCommand {
     @Nullable
     String keepPeriod;
 
+    @Option(names = "--new-location", description = "Accept a directory whose earlier backups you have deleted.")
+    boolean isNewLocation;
+
     @Option(names = "--list", description = "List the backups and restorable times of --from instead.")
     boolean isList;
 
@@ -69,8 +72,13 @@ public final class BackupCommand extends BackupJobCommand {
 
     @Override
     void checkOptions() {
-        if (isList && (sourceLocation == null || targetLocation != null || isContinuous || keepPeriod != null)) {
-            throw createUsageError("--list needs --from, and takes no --to, --continuous or --keep");
+        if (isList
+                && (sourceLocation == null
+                        || targetLocation != null
+                        || isContinuous
+                        || keepPeriod != null
+                        || isNewLocation)) {
+            throw createUsageError("--list needs --from, and takes no --to, --continuous, --keep or --new-location");
         }
         if (!isList && (targetLocation == null || sourceLocation != null)) {
             throw createUsageError("give either --to LOCATION, or --list --from LOCATION");
@@ -80,7 +88,8 @@ public final class BackupCommand extends BackupJobCommand {
 
     @Override
     JobStatus startJob(AdminClient client) {
-        return client.startBackup(BackupRequest.createForBackup(getLocation(), isContinuous, parseKeepSeconds()));
+        return client.startBackup(BackupRequest.createForBackup(getLocation(), isContinuous, parseKeepSeconds())
+                .withNewLocation(isNewLocation));
     }
 
     private String getLocation() {

@@ -238,8 +238,17 @@ final class CutSelector {
     }
 
     private void selectPart(TransactionPart part) {
-        if (task.outlierMicros() != null && part.transactionMicros() > getMaxBoundMicros()) {
+        if (entryElements.stream().anyMatch(element -> element.change() instanceof ArchivedChange.DiscardedPart)) {
+            throw BackupException.createInvalid(
+                    "a logged batch that ran at that time is incomplete, because the rows of a truncated or dropped table were released before it had finished; choose an earlier time");
+        }
+        boolean isLater = part.transactionMicros() > getMaxBoundMicros();
+        if (isLater && task.outlierMicros() != null) {
             addOutlier(part.transactionMicros());
+        } else if (isLater && !task.followsClockStep()) {
+            // A higher bound would select the later batches and column drops of all ranges.
+            throw BackupException.createInvalid(
+                    "a logged batch that ran at that time depends on a later one, which needs feature version 7; run upgrade --finalize, or choose an earlier time");
         } else {
             addTransaction(part.transactionMicros());
         }

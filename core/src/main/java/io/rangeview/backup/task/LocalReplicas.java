@@ -8,6 +8,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.entry.SchemaCache;
+import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchrecord.BatchLog;
 import io.rangeview.table.replica.BaseReplica;
@@ -139,7 +140,8 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
         boolean isComplete = ChangedRows.visitChanges(
                 changeLog,
                 drained.index(),
-                change -> hasBatch[0] |= RowKeys.getTableId(change.rowKey()) == InternalTables.BATCH_LOG_ID);
+                change -> hasBatch[0] |= RowKeys.getTableId(change.rowKey()) == InternalTables.BATCH_LOG_ID
+                        && !ChangeBacklog.isBacklogKey(change.rowKey()));
         return hasBatch[0] || !isComplete;
     }
 

@@ -58,6 +58,17 @@ public record Job(
         return id * JobKind.REBUILD.getPhaseCount() + getRebuiltSlot();
     }
 
+    /** Returns the location to which this job may have written. The record of a refused backup has no name. */
+    public @Nullable String findUsedLocation() {
+        BackupOptions options = specification.backup();
+        return options != null
+                        && (getKind() == JobKind.ARCHIVE
+                                || (getKind() == JobKind.BACKUP
+                                        && !options.backupName().isEmpty()))
+                ? options.location()
+                : null;
+    }
+
     public boolean isUnfinishedArchive() {
         return getKind() == JobKind.ARCHIVE && !state.isTerminal();
     }

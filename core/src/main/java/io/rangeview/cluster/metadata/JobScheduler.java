@@ -8,12 +8,15 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.StagedTables;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 record JobScheduler(MetadataDraft draft) {
     /** The number of ended jobs that are kept, for operators' and for automatic jobs each. */
     static final int HISTORY_LENGTH = 32;
+
+    private static final int MAX_KNOWN_LOCATIONS = 8;
 
     static final int MAX_RUNNING_AUTOMATIC_JOBS = 4;
 
@@ -120,7 +125,9 @@ record JobScheduler(MetadataDraft draft) {
                 .toList();
         if (history.size() >= HISTORY_LENGTH) {
             Predicate<JobSpecification> isBackup = specification -> specification.kind() == JobKind.BACKUP;
+            List<Job> locationJobs = listLastJobsOfLocations(history);
             List<Job> evictable = history.stream()
+                    .filter(other -> !locationJobs.contains(other))
                     .filter(other -> !isLatestEnded(
                             other, JobState.DONE, specification -> specification.isFullRepair(draft.ranges.size())))
                     .filter(other -> !isLatestEnded(other, JobState.DONE, isBackup))
@@ -145,6 +152,19 @@ record JobScheduler(MetadataDraft draft) {
                 replaceJob(job.withProgress(nodeId, progress.withFinished(false)));
             }
         }
+    }
+
+    /** The history is how the cluster knows that an empty directory has held its backups. */
+    private List<Job> listLastJobsOfLocations(List<Job> history) {
+        if (draft.formatVersion < MetadataEntry.getFormatVersion(FeatureVersions.CORRECTED_APPLY)) {
+            return List.of();
+        }
+        Set<String> locations = new HashSet<>();
+        return history.stream()
+                .sorted(Comparator.comparingLong(Job::id).reversed())
+                .filter(job -> job.findUsedLocation() != null && locations.add(job.findUsedLocation()))
+                .limit(MAX_KNOWN_LOCATIONS)
+                .toList();
     }
 
     /** The latest full repair, backup and failed backup stay in the history, because monitoring reports them. */

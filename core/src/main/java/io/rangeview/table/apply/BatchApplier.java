@@ -30,6 +30,7 @@ import io.rangeview.table.image.ImageAppender;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchlog.BatchLogApplier;
 import io.rangeview.table.row.RowStorage;
+import io.rangeview.table.state.DeferredTruncations;
 import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,8 @@ public final class BatchApplier {
 
     /** A batch is one change log record, which a reader decodes whole. One entry may still exceed this. */
     private static final int MAX_ROW_COUNT = 1024;
+
+    private static final long MAX_BACKLOG_ENTRIES = 4_000_000;
 
     private final RangeState state;
     private final FaultInjector faults;
@@ -219,21 +222,22 @@ public final class BatchApplier {
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         state.startDueSweeps();
-        for (int streamId : state.takeDueTruncations()) {
-            BaseTable table = state.getSchema().findStreamTable(streamId);
-            if (table != null) {
-                recorder.getStreams().recordTruncation(table);
-            }
-        }
+        recorder.getStreamAppender().finishEntry();
         return outcome;
     }
 
-    /** A change of the new table must follow the truncation in the stream. */
+    /** Limits the backlog of changes that must follow a deferred truncation. */
     private boolean postponeIfTruncating(WriteId id, PartitionWrite write) {
-        boolean isTruncating = state.getSchema().awaitsTruncation(write.tableId());
+        BaseTable table = state.getSchema().findBaseTable(write.tableId());
+        DeferredTruncations.Truncation truncation = table == null
+                ? null
+                : state.getDeferredTruncations().findTruncation(table.getStreamId(), write.tableId());
+        boolean isTruncating = truncation != null
+                && truncation.backlogStart() == null
+                && state.getPosition().index() - truncation.index() > MAX_BACKLOG_ENTRIES;
         if (isTruncating) {
-            String cause =
-                    "it waits for a logged batch or a delete of many rows that precedes the TRUNCATE of its table";
+            String cause = "its change stream has waited for over " + MAX_BACKLOG_ENTRIES
+                    + " log entries for a logged batch or a delete of many rows that precedes a TRUNCATE";
             writeApplier.postponeWrite(id, new RequestException(RequestException.Kind.UNAVAILABLE, cause));
         }
         return isTruncating;
@@ -246,8 +250,11 @@ public final class BatchApplier {
             if (oldTable != null
                     && oldTable.getTable().id() != table.getTable().id()
                     && !state.tryDeferTruncation(
-                            table.getStreamId(), oldTable.getTable().id())) {
-                recorder.getStreams().recordTruncation(table);
+                            table.getStreamId(),
+                            oldTable.getTable().id(),
+                            table.getTable().id())) {
+                recorder.getStreamAppender()
+                        .appendTruncation(table.getStreamId(), table.getTable().id());
             }
         }
     }

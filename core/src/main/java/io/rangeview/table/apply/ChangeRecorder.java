@@ -29,6 +29,7 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.table.stream.StreamAppender;
 import io.rangeview.table.stream.StreamRecorder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ final class ChangeRecorder {
     private final DeltaCollector deltas;
     private final ImageAppender images;
     private final StreamRecorder streams;
+    private final StreamAppender streamAppender;
     private long index;
     private List<RowChange> rowChanges = new ArrayList<>(0);
 
@@ -63,7 +65,8 @@ final class ChangeRecorder {
 
     ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images) {
         this.images = images;
-        this.streams = new StreamRecorder(state, buffer, images);
+        this.streamAppender = new StreamAppender(state, buffer, images, this::recordInternal);
+        this.streams = new StreamRecorder(state, buffer, streamAppender);
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
@@ -167,6 +170,10 @@ final class ChangeRecorder {
 
     StreamRecorder getStreams() {
         return streams;
+    }
+
+    StreamAppender getStreamAppender() {
+        return streamAppender;
     }
 
     List<ViewDelta> getDeltas() {

@@ -184,7 +184,9 @@ final class WriteApplier {
                 : null;
         PartId partId = part == null ? null : part.partId();
         recorder.getStreams().setTransaction(partId == null ? null : partId.transactionId());
+        recorder.getStreams().setRunningDelete(pending);
         recorder.recordPartition(partition);
+        recorder.getStreams().setRunningDelete(null);
         recorder.getStreams().setTransaction(null);
         recorder.archiveChange(
                 new ArchivedChange.DeleteStep(pending.id(), pending.remainders(), partition.getUnfinishedDeletes()));
@@ -251,6 +253,11 @@ final class WriteApplier {
      */
     private @Nullable WriteOutcome refusePart(Command.Write command, RequestException refusal) {
         boolean exceedsLimit = refusal.getKind() == RequestException.Kind.INVALID;
+        if (command.kind() == WriteKind.COMMITTED_PART
+                && refusal.getKind() == RequestException.Kind.STALE_SCHEMA
+                && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7)) {
+            recorder.archiveChange(new ArchivedChange.DiscardedPart());
+        }
         if (command.kind() == WriteKind.COMMITTED_PART && refusal.getKind() != RequestException.Kind.STALE_SCHEMA) {
             counters.increment(Counters.Counter.REFUSED_BATCH_PARTS);
             Intent part =

@@ -22,6 +22,7 @@ public sealed interface ArchivedChange extends Encodable {
     int QUEUED_WRITE_TAG = 5;
     int CLEANUP_TAG = 6;
     int PART_WITH_PARTITION_TAG = 7;
+    int DISCARDED_PART_TAG = 8;
 
     /** Returns what the change adds to the sum of the digests of the range's tables. */
     default long digestDelta() {
@@ -76,6 +77,14 @@ public sealed interface ArchivedChange extends Encodable {
                         .writeLong(transactionMicros)
                         .writeLong(partitionHash);
             }
+        }
+    }
+
+    /** Follows a {@link TransactionPart} that has no rows because the range no longer stores its table. It needs entry format 7. */
+    record DiscardedPart() implements ArchivedChange {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(DISCARDED_PART_TAG);
         }
     }
 
@@ -144,6 +153,7 @@ public sealed interface ArchivedChange extends Encodable {
             case PART_TAG -> new TransactionPart(reader.readLong());
             case PART_WITH_PARTITION_TAG -> new TransactionPart(reader.readLong(), reader.readLong());
             case QUEUED_WRITE_TAG -> new QueuedWrite(reader.readLong());
+            case DISCARDED_PART_TAG -> new DiscardedPart();
             case CLEANUP_TAG -> new Cleanup();
             case DELETE_STEP_TAG ->
                 new DeleteStep(

@@ -18,6 +18,7 @@ import io.rangeview.table.row.RowMutation;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,14 @@ public final class PendingDeleteMask {
         return Arrays.equals(record, newRecord)
                 ? null
                 : RowMutation.createUpdate(key, newRecord, oldRow.cells(), newRow.cells(), editor);
+    }
+
+    /** Returns whether one delete removes all values of {@code row}, and took effect before the first of them expired. */
+    public boolean removesRowBeforeExpiry(byte[] key, BaseRow row) {
+        return listOrders(key).stream()
+                .anyMatch(
+                        order -> TimeUnit.MICROSECONDS.toSeconds(order.leaderTimeMicros()) < row.getFirstExpirySeconds()
+                                && removesAllValues(order, row));
     }
 
     /** Returns the first unfinished delete that has yet to reach the row at {@code key}, or null. */

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The schema in effect at one index of a range's log, with its view functions. Immutable. */
 public final class RangeSchema {
+    public static final int NO_TABLE = -1;
+
     private final Schema schema;
     private final Int2ObjectHashMap<List<ViewFunction>> viewsByBaseTableId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
@@ -85,22 +87,20 @@ public final class RangeSchema {
         return replaceBaseTable(tableId, table -> table.withStoredColumns(columns));
     }
 
-    /** Returns a copy in which the truncated table at {@code oldTableId} still records its changes. It has the same encoding. */
-    public RangeSchema withDeferredTruncation(int oldTableId, int streamId) {
+    /**
+     * Returns a copy in which the stream is deferred. It has the same encoding.
+     *
+     * @param oldTableId the truncated table that still records its changes, or {@link #NO_TABLE}
+     */
+    public RangeSchema withDeferredTruncation(int streamId, int oldTableId) {
         RangeSchema copy = replaceBaseTable(oldTableId, table -> table.withStreamId(streamId));
         copy.deferredStreamIds.add(streamId);
         return copy;
     }
 
-    /** Returns whether the stream waits for the unfinished writes of a truncated table before it shows that truncation. */
+    /** Returns whether the stream lacks a truncation that waits for unfinished writes, or changes that follow it. */
     public boolean isTruncationDeferred(int streamId) {
         return deferredStreamIds.contains(streamId);
-    }
-
-    /** Returns whether the table at {@code tableId} has replaced one whose truncation is deferred. */
-    public boolean awaitsTruncation(int tableId) {
-        BaseTable table = deferredStreamIds.isEmpty() ? null : findBaseTable(tableId);
-        return table != null && isTruncationDeferred(table.getStreamId()) && schema.findTable(tableId) != null;
     }
 
     private RangeSchema replaceBaseTable(int tableId, UnaryOperator<BaseTable> change) {

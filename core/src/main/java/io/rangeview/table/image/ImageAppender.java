@@ -76,12 +76,20 @@ public final class ImageAppender {
         }
     }
 
+    /** Deletes the images of a log, and starts it again within the current entry, so that a reader of any earlier position finds a gap. An image must follow. */
+    public void restartLog(int logId) {
+        finishRecords();
+        ImageLog.Boundary end = findEnd(logId);
+        var start =
+                new ImageLog.Boundary(new ImagePosition(entryIndex, getNextOrdinal(end.position())), end.byteOffset());
+        new ImageLog(store, keyspace, logId).deleteLog(writes);
+        endsByLogId.put(logId, start);
+    }
+
     /** Encodes {@code payload} at once, and returns the position of its image. */
     public ImagePosition appendImage(int logId, Encodable payload) {
         OpenRecord record = getOpenRecord(logId);
-        ImagePosition previous = record.lastPosition;
-        record.lastPosition =
-                new ImagePosition(entryIndex, previous.index() == entryIndex ? previous.ordinal() + 1 : 0);
+        record.lastPosition = new ImagePosition(entryIndex, getNextOrdinal(record.lastPosition));
         record.maxTimeMicros = Math.max(record.maxTimeMicros, timeMicros);
         Image.writeImage(record.lastPosition, timeMicros, payload, record.writer);
         if (record.writer.getLength() >= ImageLog.RECORD_BYTES) {
@@ -104,13 +112,21 @@ public final class ImageAppender {
                 return openRecords.get(index);
             }
         }
+        openRecords.add(new OpenRecord(logId, findEnd(logId)));
+        return openRecords.getLast();
+    }
+
+    private ImageLog.Boundary findEnd(int logId) {
         ImageLog.Boundary end = endsByLogId.get(logId);
         if (end == null) {
             end = new ImageLog(store, keyspace, logId).findEnd();
         }
         // A lost log starts again, so readers of earlier positions find a gap.
-        openRecords.add(new OpenRecord(logId, end == null ? getEntryStart() : end));
-        return openRecords.getLast();
+        return end == null ? getEntryStart() : end;
+    }
+
+    private int getNextOrdinal(ImagePosition previous) {
+        return previous.index() == entryIndex ? previous.ordinal() + 1 : 0;
     }
 
     private void writeRecord(OpenRecord record) {

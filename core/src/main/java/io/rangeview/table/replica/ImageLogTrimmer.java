@@ -30,7 +30,11 @@ public final class ImageLogTrimmer {
     private boolean isRunning;
 
     /** The size of a log in the last round: within its retention time, and within the byte limit too. */
-    private record LogSize(long unexpiredBytes, long retainedBytes) {}
+    private record LogSize(int logId, long unexpiredBytes, long retainedBytes) {
+        boolean isStream() {
+            return logId != ImageLog.ARCHIVE_LOG_ID;
+        }
+    }
 
     private record Round(
             Iterator<BaseReplica> replicas, long maxLogBytes, long archiveCutoffMicros, List<LogSize> sizes) {}
@@ -44,6 +48,13 @@ public final class ImageLogTrimmer {
     /** Returns the size of the logs after the last round. */
     private long getRetainedBytes() {
         return sizes.stream().mapToLong(LogSize::retainedBytes).sum();
+    }
+
+    private long getRetainedStreamBytes() {
+        return sizes.stream()
+                .filter(LogSize::isStream)
+                .mapToLong(LogSize::retainedBytes)
+                .sum();
     }
 
     /** Trims the logs to {@code maxBytes} together, and to half of the space that bulk work could use without them. */
@@ -113,12 +124,14 @@ public final class ImageLogTrimmer {
     }
 
     private void publishSizes(List<LogSize> newSizes) {
-        long previousBytes = getRetainedBytes();
+        long previousBytes = getRetainedStreamBytes();
         sizes = newSizes;
-        counters.add(Counters.Counter.CHANGE_STREAM_BYTES, getRetainedBytes() - previousBytes);
-        sizes.forEach(size -> counters.add(
-                Counters.Counter.CHANGE_STREAM_EVICTED_BYTES,
-                Math.max(0, size.unexpiredBytes() - size.retainedBytes())));
+        counters.add(Counters.Counter.CHANGE_STREAM_BYTES, getRetainedStreamBytes() - previousBytes);
+        sizes.stream()
+                .filter(LogSize::isStream)
+                .forEach(size -> counters.add(
+                        Counters.Counter.CHANGE_STREAM_EVICTED_BYTES,
+                        Math.max(0, size.unexpiredBytes() - size.retainedBytes())));
     }
 
     /** The removal log has at most a fiftieth of the bytes, and is not counted. */
@@ -139,10 +152,10 @@ public final class ImageLogTrimmer {
         replica.getStore().write(log.planTrim(cutoffMicros, Long.MAX_VALUE, 0));
         long unexpiredBytes = log.countBytes();
         if (unexpiredBytes <= maxBytes) {
-            return new LogSize(unexpiredBytes, unexpiredBytes);
+            return new LogSize(logId, unexpiredBytes, unexpiredBytes);
         }
         replica.getStore().write(log.planTrim(0, maxBytes, 0));
-        return new LogSize(unexpiredBytes, log.countBytes());
+        return new LogSize(logId, unexpiredBytes, log.countBytes());
     }
 
     private static ImageLog getLog(BaseReplica replica, int logId) {

@@ -9,6 +9,7 @@ import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.drift.ChainReport;
+import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.IntentLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,10 +163,14 @@ final class MissedUpdates {
 
     private static boolean isCandidate(EntryChanges changes) {
         WriteOutcome outcome = changes.outcome();
-        // An entry that runs an intent also removes its record, and may store that of another.
-        boolean changesNoRow = changes.intentChanges() == null
-                ? changes.rowChanges().isEmpty()
-                : changes.rowChanges().stream().allMatch(change -> IntentLog.isIntentKey(change.rowKey()));
+        // An entry that runs an intent also removes its record, and may store that of another. Any entry may move a
+        // backlog.
+        boolean changesNoRow = true;
+        for (int index = 0; changesNoRow && index < changes.rowChanges().size(); index++) {
+            byte[] key = changes.rowChanges().get(index).rowKey();
+            changesNoRow =
+                    ChangeBacklog.isBacklogKey(key) || (changes.intentChanges() != null && IntentLog.isIntentKey(key));
+        }
         return changesNoRow
                 && !changes.omitsEdit()
                 && outcome != null

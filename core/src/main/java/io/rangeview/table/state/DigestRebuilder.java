@@ -6,6 +6,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.internal.InternalTables;
@@ -67,6 +68,7 @@ public record DigestRebuilder(Store store, RangeState state) {
         PendingWork work = state.getPendingWork();
         boolean isKnownBatch = tableId == InternalTables.BATCH_LOG_ID
                 && !IntentLog.isIntentKey(key)
+                && !ChangeBacklog.isBacklogKey(key)
                 && work.findBatch(BatchLog.Key.fromRowKey(key).index()) != null;
         if (InternalTables.isInternal(tableId) && !isKnownBatch) {
             work.addInternalChange(key);
@@ -78,6 +80,11 @@ public record DigestRebuilder(Store store, RangeState state) {
             BaseRow.decodeLiveCells(rows.getRecord()).cells().forEach(rows::loadValue);
             if (IntentLog.isIntentKey(rows.getKey())) {
                 return state.getIntents().findIntent(IntentLog.getIndex(rows.getKey())) != null;
+            }
+            if (ChangeBacklog.isBacklogKey(rows.getKey())) {
+                return state.getDeferredTruncations().listTruncations().stream()
+                        .anyMatch(truncation -> ChangeBacklog.getKeys(state.getKeyspace(), truncation.newTableId())
+                                .contains(rows.getKey()));
             }
             return RowKeys.getTableId(rows.getKey()) <= InternalTables.BATCH_LOG_ID || isRowExpiring(rows.getKey());
         } catch (DriftException | DecodingException _) {

@@ -8,6 +8,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.edit.PendingDelete;
+import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.internal.InternalTables;
@@ -37,6 +38,10 @@ public final class PendingWork implements Encodable {
     private final Set<WriteId> batchWriteIds = new HashSet<>();
     private final NavigableMap<Integer, KeyRange> sweepsByTableId = new TreeMap<>();
     private long nextExpirySeconds = NO_EXPIRY;
+
+    /** Any command continues one of the {@link DeferredTruncations}, so that of a sweep serves. It is not stored. */
+    private boolean hasDueTruncation;
+
     private @Nullable Summary summary;
 
     /**
@@ -61,7 +66,7 @@ public final class PendingWork implements Encodable {
         if (summary == null) {
             summary = new Summary(
                     deletes.stream().map(PendingWork::getTableId).collect(Collectors.toUnmodifiableSet()),
-                    !sweepsByTableId.isEmpty(),
+                    !sweepsByTableId.isEmpty() || hasDueTruncation,
                     nextExpirySeconds,
                     List.copyOf(batchesByIndex.values()));
         }
@@ -139,6 +144,11 @@ public final class PendingWork implements Encodable {
         summary = null;
     }
 
+    void setHasDueTruncation(boolean isDue) {
+        hasDueTruncation = isDue;
+        summary = null;
+    }
+
     void removeDroppedTables(Schema schema) {
         sweepsByTableId.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null);
         summary = null;
@@ -156,7 +166,7 @@ public final class PendingWork implements Encodable {
     /** Follows a change to a record of an internal table. A batch's record changes twice: it is added and removed. */
     void addInternalChange(byte[] key) {
         if (RowKeys.getTableId(key) == InternalTables.BATCH_LOG_ID) {
-            if (!IntentLog.isIntentKey(key)) {
+            if (!IntentLog.isIntentKey(key) && !ChangeBacklog.isBacklogKey(key)) {
                 toggleBatch(BatchLog.Key.fromRowKey(key));
             }
         } else if (ExpiryIndex.getExpirySeconds(key) < nextExpirySeconds) {

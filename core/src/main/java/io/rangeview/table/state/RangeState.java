@@ -143,6 +143,7 @@ public final class RangeState {
         state.intents.replayChanges(checkpoint.intents());
         state.deferredDrops.addDrops(checkpoint.deferredDrops());
         state.deferredTruncations.addTruncations(checkpoint.deferredTruncations());
+        state.pendingWork.setHasDueTruncation(state.findDueTruncation() != null);
         state.schema = state.extendSchema(RangeSchema.decodeSchema(encodedSchema));
         return state;
     }
@@ -349,6 +350,7 @@ public final class RangeState {
         Schema newSchema = rangeSchema.getSchema();
         tableDigests.removeDroppedTables(newSchema);
         pendingWork.removeDroppedTables(newSchema);
+        deferredTruncations.markMissingChanges(rangeSchema, intents, pendingWork);
         largeColumns.removeDroppedTables(newSchema);
         rowBounds.removeDroppedTables(newSchema);
         isSchemaStored = false;
@@ -385,23 +387,36 @@ public final class RangeState {
      * Returns whether the stream must not show the truncation of {@code oldTableId} yet, which the current entry has applied. Call {@link
      * #addColumnDrops} afterwards.
      */
-    public boolean tryDeferTruncation(int streamId, int oldTableId) {
-        return entryFormat.isAtLeast(EntryFormat.FORMAT_7)
-                ? deferredTruncations.tryAddTruncation(
-                        new DeferredTruncations.Truncation(streamId, oldTableId), schema, intents, pendingWork)
-                : deferredTruncations.containsStream(streamId);
+    public boolean tryDeferTruncation(int streamId, int oldTableId, int newTableId) {
+        boolean isDeferred = deferredTruncations.containsStream(streamId)
+                || (entryFormat.isAtLeast(EntryFormat.FORMAT_7)
+                        && DeferredTruncations.hasUnfinishedWrite(oldTableId, intents, pendingWork));
+        if (isDeferred) {
+            deferredTruncations.addTruncations(List.of(new DeferredTruncations.Truncation(
+                    streamId, oldTableId, newTableId, position.index() + 1, false, null)));
+            deferredTruncations.markMissingChanges(schema, intents, pendingWork);
+        }
+        return isDeferred;
     }
 
-    /** Ends the {@link DeferredTruncations} whose earlier writes are finished, and returns the ids of their streams. */
-    public List<Integer> takeDueTruncations() {
-        List<Integer> streamIds = deferredTruncations.isEmpty()
-                ? List.of()
-                : deferredTruncations.removeDueTruncations(schema, intents, pendingWork);
-        if (!streamIds.isEmpty()) {
+    public DeferredTruncations getDeferredTruncations() {
+        return deferredTruncations;
+    }
+
+    /** Returns a deferred truncation whose earlier writes are finished, or null. */
+    public DeferredTruncations.@Nullable Truncation findDueTruncation() {
+        return deferredTruncations.isEmpty() ? null : deferredTruncations.findDueTruncation(intents, pendingWork);
+    }
+
+    /** @param newTruncation null once the stream has {@code oldTruncation} and its backlog */
+    public void replaceTruncation(
+            DeferredTruncations.Truncation oldTruncation, DeferredTruncations.@Nullable Truncation newTruncation) {
+        deferredTruncations.replaceTruncation(oldTruncation, newTruncation);
+        pendingWork.setHasDueTruncation(findDueTruncation() != null);
+        if (newTruncation == null || oldTruncation.backlogStart() == null) {
             useSchemaCache(schemaCache);
-            needsCheckpoint = true;
         }
-        return streamIds;
+        needsCheckpoint = true;
     }
 
     private RangeSchema extendSchema(RangeSchema plainSchema) {

@@ -3,7 +3,6 @@ package io.rangeview.table.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.transaction.TransactionId;
-import io.rangeview.schema.ChangeStreams;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.edit.PendingDeleteMask;
@@ -11,8 +10,6 @@ import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
-import io.rangeview.table.image.ImageAppender;
-import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
@@ -27,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the changes of tables that have a stream to their image logs, for one batch of entries. */
@@ -36,8 +34,9 @@ public final class StreamRecorder {
 
     private final RangeState state;
     private final RowBuffer buffer;
-    private final ImageAppender images;
+    private final StreamAppender appender;
     private long batchId;
+    private @Nullable PendingDelete runningDelete;
 
     /**
      * The edit of one row, which is charged to the {@link io.rangeview.table.edit.ApplyBudget} and not recorded yet.
@@ -60,10 +59,15 @@ public final class StreamRecorder {
     /** A row as it is stored, or between two causes of change in one entry. */
     private record RowVersion(BaseRow row, byte @Nullable [] record, ValueLoader loader) {}
 
-    public StreamRecorder(RangeState state, RowBuffer buffer, ImageAppender images) {
+    public StreamRecorder(RangeState state, RowBuffer buffer, StreamAppender appender) {
         this.state = state;
         this.buffer = buffer;
-        this.images = images;
+        this.appender = appender;
+    }
+
+    /** Sets the delete whose later step makes the following changes, or with null none. The state does not list it during its step. */
+    public void setRunningDelete(@Nullable PendingDelete delete) {
+        runningDelete = delete;
     }
 
     /** Sets the transaction of the following changes, or with null none. */
@@ -88,10 +92,22 @@ public final class StreamRecorder {
         List<RowEdit> edits = new ArrayList<>(1);
         byte[] key = editor.getKey();
         var version = new RowVersion(editor.getOldRow(), editor.getOldRecord(), cell -> buffer.loadValue(key, cell));
-        if (!mayChangeValues || !state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7)) {
-            addEdit(partition, version, editor.buildRow(), mutation, mayChangeValues, batchId, edits);
+        boolean isFormat7 = state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7);
+        // A cleanup step applies no delete, so a row that it leaves alive is deleted later.
+        PendingDelete earlierDelete = isFormat7
+                        && hasExpired(version.row(), partition)
+                        && (mayChangeValues || !editor.buildRow().isLive())
+                ? findDeleteBeforeExpiry(partition.getTable(), key, version.row())
+                : null;
+        if (earlierDelete != null) {
+            RowEditor remainingRow = new PendingDeleteMask(buffer, partition.getTable(), List.of(earlierDelete))
+                    .buildRemainingRow(key, 0, true);
+            version = addRemoval(partition, version, remainingRow, earlierDelete, edits);
+        } else if (!mayChangeValues || !isFormat7) {
+            addEdit(partition, version, editor.buildRow(), mutation, mayChangeValues, batchId, true, edits);
             return edits;
         }
+
         long timeMicros = partition.getLeaderTimeMicros();
         if (hasExpired(version.row(), partition) || hasDroppedValue(version.row(), partition.getTable())) {
             version = addRemoval(partition, version, mask.buildRemainingRow(key, timeMicros, false), null, edits);
@@ -100,12 +116,30 @@ public final class StreamRecorder {
         if (delete != null) {
             version = addRemoval(partition, version, mask.buildRemainingRow(key, timeMicros, true), delete, edits);
         }
+
         BaseRow newRow = editor.buildRow();
         RowMutation update = Arrays.equals(version.record(), editor.getOldRecord())
                 ? mutation
                 : RowMutation.createUpdate(key, mutation.record(), version.row().cells(), newRow.cells(), editor);
-        addEdit(partition, version, newRow, update, WriteEffects.hasEffect(version.row(), newRow), batchId, edits);
+        addEdit(
+                partition,
+                version,
+                newRow,
+                update,
+                WriteEffects.hasEffect(version.row(), newRow),
+                batchId,
+                true,
+                edits);
         return edits;
+    }
+
+    private @Nullable PendingDelete findDeleteBeforeExpiry(BaseTable table, byte[] key, BaseRow row) {
+        return Stream.concat(Stream.ofNullable(runningDelete), state.getPendingWork().getDeletes().stream())
+                .filter(delete -> row.isLive()
+                        && delete.coversKey(key)
+                        && new PendingDeleteMask(buffer, table, List.of(delete)).removesRowBeforeExpiry(key, row))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Adds the change to {@code remainingRow}, and returns that. Without a {@code delete}, the cause is an expiry or a dropped column. */
@@ -125,7 +159,7 @@ public final class StreamRecorder {
         long deleteBatchId =
                 computeBatchId(part == null ? null : part.getPartId().transactionId());
         boolean changesValues = delete != null && WriteEffects.hasEffect(oldVersion.row(), row);
-        addEdit(partition, oldVersion, row, mutation, changesValues, deleteBatchId, edits);
+        addEdit(partition, oldVersion, row, mutation, changesValues, deleteBatchId, delete == null, edits);
         return new RowVersion(row, mutation.record(), remainingRow);
     }
 
@@ -137,10 +171,11 @@ public final class StreamRecorder {
             RowMutation mutation,
             boolean mayChangeValues,
             long editBatchId,
+            boolean followsExpiry,
             List<RowEdit> edits) {
         BaseRow oldRow = oldVersion.row();
         long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(partition.getLeaderTimeMicros());
-        boolean hasExpired = hasExpired(oldRow, partition);
+        boolean hasExpired = followsExpiry && hasExpired(oldRow, partition);
         boolean wasLive = hasExpired
                 ? new VisibleRow(oldVersion.record(), oldVersion.loader(), nowSeconds).isLive()
                 : oldRow.isLive();
@@ -181,25 +216,17 @@ public final class StreamRecorder {
     /** Call this before the buffer gets the mutation, because it loads the large values that this removes. */
     public void recordEdit(RowEdit edit) {
         int streamId = edit.table().getStreamId();
-        int logId = ChangeStreams.getChangeLogId(streamId);
         if (edit.isWrite() && edit.expirySeconds() != 0) {
-            images.appendImage(logId, createImage(edit, false, List.of()));
+            appender.appendChange(streamId, createImage(edit, false, List.of()), List.of());
         }
-        ImagePosition position = images.appendImage(logId, createImage(edit, edit.isWrite(), loadLargeValues(edit)));
-        for (Cell cell : edit.removedCells()) {
-            images.appendImage(
-                    ChangeStreams.getRemovalLogId(streamId),
-                    new ValueRemoval(Hashes.hashBytes(cell.payload()), position.ordinal()));
-        }
-    }
-
-    /** Records that {@code table} has replaced the earlier table of its stream. */
-    public void recordTruncation(BaseTable table) {
-        byte[] noRow = CellSection.copySection(null);
-        images.appendImage(
-                ChangeStreams.getChangeLogId(table.getStreamId()),
-                new ChangeImage(
-                        ChangeImage.Kind.TRUNCATE, table.getTable().id(), 0, 0, NO_KEY, noRow, noRow, List.of()));
+        appender.appendChange(
+                streamId,
+                createImage(edit, edit.isWrite(), loadLargeValues(edit)),
+                edit.removedCells().isEmpty()
+                        ? List.of()
+                        : edit.removedCells().stream()
+                                .map(cell -> Hashes.hashBytes(cell.payload()))
+                                .toList());
     }
 
     private ChangeImage createImage(RowEdit edit, boolean isWrite, List<ChangeImage.LargeValue> largeValues) {

@@ -19,7 +19,6 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.Stamp;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,14 +110,25 @@ class CutSelectorTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[transaction bound of all ranges]")
-    void raisesNoBoundForLaterBatchBeforeFeatureVersion7() {
+    void refusesTimeThatDependsOnLaterBatchBeforeFeatureVersion7() {
         outlierMicros = null;
         addLaterBatchBeforeStalledPart();
 
-        assertThat(selectEntries().maxTransactionMicros())
-                .as("transaction bound of all ranges")
-                .isEqualTo(TIME);
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("run upgrade --finalize");
+    }
+
+    @Test
+    void refusesTimeOfBatchWhosePartWasDiscarded() {
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), new ArchivedChange.DiscardedPart());
+
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("is incomplete");
+    }
+
+    @Test
+    void ignoresDiscardedPartOfLaterBatch() {
+        addEntry(LATE, new ArchivedChange.TransactionPart(SOON), new ArchivedChange.DiscardedPart());
+
+        assertThat(selectEntries().laterIndexes()).isEmpty();
     }
 
     @Test

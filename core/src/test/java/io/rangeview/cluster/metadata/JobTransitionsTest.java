@@ -13,6 +13,7 @@ import io.rangeview.cluster.MetadataCommand.ReportSegmentDrift;
 import io.rangeview.cluster.MetadataCommand.SetJobState;
 import io.rangeview.cluster.MetadataCommand.StartJob;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
@@ -20,6 +21,7 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
 import io.rangeview.schema.Schema;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobTransitionsTest {
-    private final MetadataFixture cluster = new MetadataFixture("abc", 8);
+    private MetadataFixture cluster = new MetadataFixture("abc", 8);
 
     @Test
     void buildsANewViewAndEndsItsJobsWhenItIsDropped() {
@@ -60,6 +62,30 @@ class JobTransitionsTest {
 
         assertThat(getJob(buildId).specification().droppedViewName()).isEqualTo(viewName);
         assertThat(getJob(rebuildId).failure()).isEqualTo("view " + viewName + " was dropped or truncated");
+    }
+
+    @Test
+    void keepsTheLastBackupOfEachLocationInAFullHistory() {
+        cluster = new MetadataFixture("abc", 8, ReplicaLayout.THREE_REPLICAS, FeatureVersions.CORRECTED_APPLY);
+        long weeklyId = finishBackup("/weekly");
+        long firstDailyId = finishBackup("/daily");
+
+        for (int count = 0; count < JobScheduler.HISTORY_LENGTH; count++) {
+            finishBackup("/daily");
+        }
+
+        assertThat(getJob(weeklyId)).isNotNull();
+        assertThat(getJob(firstDailyId)).isNull();
+    }
+
+    private long finishBackup(String location) {
+        JobSpecification backup = JobSpecification.createBackupJob(
+                JobKind.BACKUP, 8, BackupOptions.createForBackup(location, "name", 0), false);
+        long jobId = cluster.submit(new StartJob(backup)).jobId();
+        while (getJob(jobId).state() == JobState.RUNNING) {
+            reportFinished(jobId, cluster.getMetadata().members().getFirst().getId(), 0);
+        }
+        return jobId;
     }
 
     @Test

@@ -60,9 +60,13 @@ public final class MetadataFixture {
     }
 
     public MetadataFixture(String racks, int rangeCount, ReplicaLayout layout) {
+        this(racks, rangeCount, layout, FeatureVersions.FIRST);
+    }
+
+    public MetadataFixture(String racks, int rangeCount, ReplicaLayout layout, int featureVersion) {
         ClusterIdentity identity = new ClusterIdentity(new UUID(1, 2), "test", rangeCount, 1, racks.length(), layout);
         state = MetadataState.createFounding(
-                identity, createNode(1, racks.charAt(0)), List.of(), FeatureState.createActive(FeatureVersions.FIRST));
+                identity, createNode(1, racks.charAt(0)), List.of(), FeatureState.createActive(featureVersion));
         diskUsages.put(1L, DiskUsage.UNLIMITED);
         racks.substring(1).chars().forEach(rack -> addNode((char) rack));
         runPlanner();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.simulation.cluster.ShipmentCluster;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +12,6 @@ final class ArchiveBacklogMetricTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
 
     @Test
-    @ExpectedFailure(message = "[highest size of the change streams]")
     void archiveOfATableWithoutAStreamIsNoChangeStream() {
         ArchiveFixtures.startArchive(cluster);
 

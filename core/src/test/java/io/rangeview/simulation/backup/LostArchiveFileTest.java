@@ -2,11 +2,12 @@ package io.rangeview.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.simulation.cluster.ShipmentCluster;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The location loses a file of the archive, which continues. */
@@ -14,7 +15,6 @@ final class LostArchiveFileTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
 
     @Test
-    @ExpectedFailure(message = "[state of the restore]")
     void muchLaterTimeCanBeRestored() {
         ArchiveFixtures.startArchive(cluster);
         cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
@@ -29,5 +29,35 @@ final class LostArchiveFileTest {
         Job restore = ArchiveFixtures.runRestore(cluster, timeMicros, "copy");
 
         assertThat(restore.state()).as("state of the restore").isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void onlyTheTimesBeforeTheLostFileStayListed() {
+        ArchiveFixtures.startArchive(cluster);
+        cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
+        long intactMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        cluster.runFor(Duration.ofSeconds(20));
+        Set<String> intactNames = Set.copyOf(BackupFixtures.getFiles(cluster).keySet());
+        cluster.writeRows(cluster.getMachine(0), 20, 2, 10);
+        long lostMicros = ArchiveFixtures.markTime(cluster);
+        // The replicas trim the images, so the file cannot be written again.
+        cluster.runFor(Duration.ofMinutes(3));
+        String lostName = BackupFixtures.getFiles(cluster).keySet().stream()
+                .filter(name -> name.endsWith(".changes") && !intactNames.contains(name))
+                .findFirst()
+                .orElseThrow();
+        BackupFixtures.getFiles(cluster).remove(lostName);
+
+        cluster.runFor(Duration.ofMinutes(5));
+
+        String backupName = ArchiveFixtures.listBackupNames(cluster).getFirst();
+        ArchiveSeries series = cluster.waitFor(ArchiveSeries.listRounds(
+                cluster.getCluster().getBackupStorage(), ArchiveFixtures.LOCATION, backupName));
+        assertThat(series.findRound(lostMicros))
+                .as("round of a time after the lost file")
+                .isNull();
+        assertThat(ArchiveFixtures.runRestore(cluster, intactMicros, "copy").state())
+                .isEqualTo(JobState.DONE);
     }
 }

@@ -43,7 +43,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores a time at which a committed batch has been applied to its first partition, and has only locked its second. */
 class StalledBatchRestoreTest {
@@ -61,6 +61,8 @@ class StalledBatchRestoreTest {
             .filter(id -> !getLeader(id).equals(getLeader(FIRST_ID)))
             .findFirst()
             .orElseThrow();
+
+    private boolean confirmsRangeDeletes = true;
 
     @Test
     void restoresValueOfBatchThatWasAppliedAfterLaterColumnDrop() {
@@ -128,6 +130,42 @@ class StalledBatchRestoreTest {
     }
 
     @Test
+    void restoresUnconfirmedDeleteOfSeveralStepsWhole() {
+        confirmsRangeDeletes = false;
+        writeLargePartition();
+        startArchive(cluster);
+        stallBatches(createRangeDelete(1, BATCH_STOP + 100));
+        long timeMicros = markTime(cluster);
+        finishBatches();
+
+        assertThat(ShipmentCluster.listValues(listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER))
+                .containsExactlyInAnyOrder(INITIAL_DRIVER, BATCH_DRIVER);
+    }
+
+    @Test
+    void restoresBatchThatWaitsForUnconfirmedDeleteWholeOrNotAtAll() {
+        confirmsRangeDeletes = false;
+        writeLargePartition();
+        startArchive(cluster);
+        stallBatches(createRangeDelete(0, BATCH_STOP + 100));
+        List<PartitionWrite> parts = Stream.of(FIRST_ID, stalledId)
+                .map(id -> createPart(id, createUpsert(0, LATER_DRIVER, 1)))
+                .toList();
+        var batch = cluster.call(getLeader(FIRST_ID), node -> node.getDatabase().writeBatch(parts));
+        long timeMicros = markTime(cluster);
+        assertThat(batch).isNotDone();
+        finishBatches();
+
+        assertThat(
+                        ShipmentCluster.listValues(
+                                        listRows(cluster, restoreTable(cluster, timeMicros)), Shipments.DRIVER)
+                                .stream()
+                                .sorted()
+                                .toList())
+                .isIn(List.of(BATCH_DRIVER), List.of(BATCH_DRIVER, LATER_DRIVER, LATER_DRIVER));
+    }
+
+    @Test
     void keepsRowThatBatchWritesAfterDeleteOfSeveralSteps() {
         writeLargePartition();
         startArchive(cluster);
@@ -178,8 +216,10 @@ class StalledBatchRestoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void omitsRowsAndTombstoneOfLaterDeleteInPartitionOfStalledRangeDelete(boolean hasEarlierTombstone) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void omitsRowsAndTombstoneOfLaterDeleteInPartitionOfStalledRangeDelete(
+            boolean hasEarlierTombstone, boolean isConfirmed) {
+        confirmsRangeDeletes = isConfirmed;
         if (hasEarlierTombstone) {
             cluster.waitFor(cluster.startWrite(cluster.getMachine(0), stalledId, List.of(createRangeDelete(20, 30))));
         }
@@ -277,7 +317,7 @@ class StalledBatchRestoreTest {
         for (RowOperation operation : stalledOperations) {
             // Conditions make the coordinator confirm the parts. A later batch would wait for an unconfirmed one.
             List<PartitionWrite> parts = Stream.of(createPart(FIRST_ID, BATCH_UPSERT), createPart(stalledId, operation))
-                    .map(part -> operation instanceof RowOperation.DeleteRange
+                    .map(part -> confirmsRangeDeletes && operation instanceof RowOperation.DeleteRange
                             ? part.withConditions(new Conditions(List.of(), List.of()))
                             : part)
                     .toList();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.coordinator.Database;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.stream.ChangeCursor;
 import io.rangeview.request.stream.ChangeOperation;
 import io.rangeview.request.stream.ChangeRequest;
@@ -35,6 +37,9 @@ final class StreamReleaseTest {
     private static final int ROW_COUNT = 60_000;
     private static final int ROWS_PER_WRITE = 500;
 
+    /** Their changes wait for the truncation, and then take several steps without a further write. */
+    private static final int NEW_ROW_COUNT = 2000;
+
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
     private final Machine machine = cluster.getMachine(0);
 
@@ -54,13 +59,29 @@ final class StreamReleaseTest {
                 machine, 1, List.of(new RowOperation.DeleteRange(new KeyRange(getRowKey(0), getRowKey(ROW_COUNT)))));
         cluster.runFor(Duration.ofMillis(20));
         callDatabase(StreamReleaseTest::truncateWithExpiredRetention);
+        callDatabase(StreamReleaseTest::writeNewRows);
         cluster.waitUntil(
                 "the release", () -> machine.getMetadata().schema().removals().isEmpty());
 
         List<ChangeOperation> operations = readOperations();
         assertThat(Collections.frequency(operations, ChangeOperation.DELETE)).isEqualTo(ROW_COUNT);
-        assertThat(operations.subList(ROW_COUNT, operations.size()))
-                .containsExactly(ChangeOperation.TRUNCATE, ChangeOperation.END);
+        assertThat(operations.get(ROW_COUNT)).isEqualTo(ChangeOperation.TRUNCATE);
+        assertThat(operations.subList(ROW_COUNT + 1, operations.size() - 1))
+                .hasSize(NEW_ROW_COUNT)
+                .containsOnly(ChangeOperation.INSERT);
+    }
+
+    private static CompletableFuture<Void> writeNewRows(Database database) {
+        Schema schema = database.getMetadata().schema();
+        return database.write(new PartitionWrite(
+                schema.tables().getFirst().id(),
+                schema.version(),
+                List.of(Values.encodeInt(1)),
+                IntStream.range(0, NEW_ROW_COUNT)
+                        .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, 1))
+                        .toList(),
+                WriteTimestamp.NONE,
+                true));
     }
 
     private static CompletableFuture<Boolean> truncateWithExpiredRetention(Database database) {

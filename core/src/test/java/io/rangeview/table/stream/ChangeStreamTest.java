@@ -10,6 +10,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.stream.ChangeCursor;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -18,7 +19,11 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.image.ImageKeys;
 import io.rangeview.table.image.ImageLog;
-import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.state.PendingWork;
+import io.rangeview.table.state.RangeState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -137,7 +142,6 @@ final class ChangeStreamTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[refusal of the write after the truncation]")
     void acceptsAWriteAfterATruncationWhileAnEarlierDeleteIsUnfinished() {
         startLargeDelete();
         stream.truncateTable();
@@ -148,20 +152,68 @@ final class ChangeStreamTest {
                 .isNull();
     }
 
-    /** A nearly full disk and the limits on retained tables release a table without waiting. */
     @Test
-    @ExpectedFailure(message = "[deletes before the truncation]")
-    void recordsTheRestOfADeleteWhoseTruncatedTableIsReleasedEarly() {
+    void ordersTheChangesOfThreeGenerationsWhoseDeletesOverlap() {
         startLargeDelete();
         stream.truncateTable();
-        stream.releaseRetainedTables();
-        range.apply(Command.encodeContinueDelete(TestRange.NOW_MICROS));
+        writeNewTable(updateRows(1500));
+        writeNewTable(new RowOperation.DeleteRange(new KeyRange(getRowKey(0), getRowKey(1500))));
+        stream.truncateTable();
+        writeNewTable(TestRange.update(1, TestRange.NOTE, LARGE_A));
+        writeNewTable(TestRange.update(1, TestRange.STATUS, "x"));
+        writeNewTable(TestRange.update(1, TestRange.NOTE, LARGE_B));
 
-        assertThat(readChanges().stream()
-                        .filter(change -> change.startsWith("DELETE"))
-                        .count())
-                .as("deletes before the truncation")
-                .isEqualTo(600);
+        finishPendingWork();
+
+        List<String> expectedOperations = new ArrayList<>();
+        for (int rowCount : List.of(600, 1500)) {
+            expectedOperations.addAll(Collections.nCopies(rowCount, "INSERT"));
+            expectedOperations.addAll(Collections.nCopies(rowCount, "DELETE"));
+            expectedOperations.add("TRUNCATE");
+        }
+        expectedOperations.addAll(List.of("INSERT", "UPDATE", "UPDATE"));
+        List<String> changes = readChanges();
+        assertThat(changes).map(change -> change.split(" ", 2)[0]).isEqualTo(expectedOperations);
+        assertThat(changes).endsWith("UPDATE [a*2000] [a*2000, x]", "UPDATE [a*2000, x] [b*2000, x]");
+    }
+
+    @Test
+    void discardsTheBacklogOfAStreamThatHasEndedAndRecordsInTheNextOne() {
+        startLargeDelete();
+        stream.truncateTable();
+        writeNewTable(updateRows(1500));
+        setTable(ChangeStreams.setEnabled(getTable(), false));
+        setTable(ChangeStreams.setEnabled(getTable(), true));
+        writeNewTable(TestRange.update(1, TestRange.NOTE, "y"));
+
+        finishPendingWork();
+
+        assertThat(readChanges()).containsExactly("UPDATE [x] [y]");
+    }
+
+    /** A nearly full disk and the limits on retained tables release a table without waiting. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresTheCursorsOfAStreamThatLacksTheRestOfADelete(boolean isReleasedByTruncation) {
+        startLargeDelete();
+        ChangeCursor earliestCursor =
+                ResultChange.createEarliestCursor(getSchema(), getTable(), TestRange.KEYSPACE.layout(), 0);
+        ChangeCursor cursor =
+                stream.readPage(earliestCursor, 2000).orElseThrow().getLast().cursor();
+        if (isReleasedByTruncation) {
+            setTable(getTable().withId(getSchema().nextTableId()));
+        } else {
+            stream.truncateTable();
+        }
+        writeNewTable(TestRange.update(1, TestRange.NOTE, "y"));
+        stream.releaseRetainedTables();
+
+        finishPendingWork();
+
+        assertThat(stream.readPage(cursor, 2000))
+                .as("page after the last recorded delete")
+                .isEmpty();
+        assertThat(readChanges()).containsExactly("TRUNCATE [] []", "INSERT [] [y]");
     }
 
     @Test
@@ -317,6 +369,45 @@ final class ChangeStreamTest {
         var write = new PartitionWrite(tableId, 100, TestRange.ROUTE, List.of(operation), WriteTimestamp.NONE, true);
         return Command.encodeWrite(
                 TestRange.NOW_MICROS + 1000, new WriteId(2, 0, 0), EncodedWrite.create(WriteKind.PLAIN, write));
+    }
+
+    private static RowOperation[] updateRows(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(stop -> TestRange.update(stop, TestRange.NOTE, "x"))
+                .toArray(RowOperation[]::new);
+    }
+
+    private byte[] getRowKey(int stop) {
+        return RowKeys.encodeRowKey(getTable(), TestRange.ROUTE, List.of(Values.encodeInt(stop)));
+    }
+
+    private void writeNewTable(RowOperation... operations) {
+        var write = new PartitionWrite(
+                getTable().id(), 100, TestRange.ROUTE, List.of(operations), WriteTimestamp.NONE, true);
+        long index = range.getAppliedIndex();
+        assertThat(range.apply(Command.encodeWrite(
+                        TestRange.NOW_MICROS + 1000 + index,
+                        new WriteId(2, index, 0),
+                        EncodedWrite.create(WriteKind.PLAIN, write))))
+                .allMatch(outcome -> outcome.failure() == null);
+    }
+
+    /** Proposes the steps that the stored state asks for, as a leader does after a restart. */
+    private void finishPendingWork() {
+        while (true) {
+            RangeState state = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+            PendingWork.Summary work = state.getPendingWork().getSummary();
+            if (work.isEmpty()) {
+                assertThat(state.getTableDigest(InternalTables.BATCH_LOG_ID))
+                        .as("digest of the backlog")
+                        .isZero();
+                return;
+            }
+            range.apply(
+                    work.hasDeletes()
+                            ? Command.encodeContinueDelete(TestRange.NOW_MICROS + 2000)
+                            : Command.encodeContinueSweep(TestRange.NOW_MICROS + 2000));
+        }
     }
 
     private void write(RowOperation... operations) {

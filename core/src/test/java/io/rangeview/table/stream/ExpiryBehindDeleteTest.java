@@ -2,29 +2,34 @@ package io.rangeview.table.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Values;
 import io.rangeview.table.apply.TestRange;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.Command;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A row expires after a large delete has covered it, and before the steps of that delete reach it. */
 final class ExpiryBehindDeleteTest {
     private static final int ROW_COUNT = 600;
-    private static final long EXPIRY_MICROS = TestRange.NOW_MICROS + 10_000_000;
+    private static final long EXPIRY_MICROS = TestRange.NOW_MICROS + 12_000_000;
 
     private final TestRange range = new TestRange();
     private final TestStream stream = new TestStream(range);
 
-    @Test
-    @ExpectedFailure(message = "[deletes in the stream]")
-    void rowAppearsAsDeleted() {
+    @ParameterizedTest
+    @CsvSource({"true, 0, 600", "false, 0, 600", "true, 11, 599", "false, 11, 599"})
+    void rowAppearsAsDeletedUnlessItHadExpiredBeforeTheDelete(
+            boolean isExpiryStepFirst, int deleteDelaySeconds, int expectedCount) {
         stream.setTable(ChangeStreams.setEnabled(TestRange.TABLE, true));
         range.write(
                 WriteTimestamp.ofExplicit(1),
@@ -36,11 +41,22 @@ final class ExpiryBehindDeleteTest {
                 WriteTimestamp.ofExplicit(1),
                 new RowOperation.Upsert(
                         List.of(Values.encodeInt(ROW_COUNT - 1)), false, List.of(assignment), List.of(), 10));
-        range.apply(range.encodeWrite(
+        var delete = new PartitionWrite(
+                TestRange.TABLE.id(),
+                100,
+                TestRange.ROUTE,
+                List.of(new RowOperation.DeleteRange(
+                        new KeyRange(TestRange.getRowKey(0), TestRange.getRowKey(ROW_COUNT)))),
                 WriteTimestamp.ofExplicit(2),
-                new RowOperation.DeleteRange(new KeyRange(TestRange.getRowKey(0), TestRange.getRowKey(ROW_COUNT)))));
+                true);
+        range.apply(Command.encodeWrite(
+                TestRange.NOW_MICROS + deleteDelaySeconds * 1_000_000L,
+                new WriteId(2, 0, 0),
+                EncodedWrite.create(WriteKind.PLAIN, delete)));
 
-        range.apply(Command.encodeExpireRows(EXPIRY_MICROS));
+        if (isExpiryStepFirst) {
+            range.apply(Command.encodeExpireRows(EXPIRY_MICROS));
+        }
         range.apply(Command.encodeContinueDelete(EXPIRY_MICROS));
 
         List<String> changes = stream.describeChanges();
@@ -49,6 +65,6 @@ final class ExpiryBehindDeleteTest {
                         .filter(change -> change.startsWith("DELETE"))
                         .count())
                 .as("deletes in the stream")
-                .isEqualTo(ROW_COUNT);
+                .isEqualTo(expectedCount);
     }
 }

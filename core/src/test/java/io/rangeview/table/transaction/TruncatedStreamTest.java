@@ -31,21 +31,22 @@ final class TruncatedStreamTest {
 
     @Test
     void theBatchPrecedesTheTruncationAndWritesOfTheNewTableFollowIt() {
-        assertThat(ranges.write(setNote(0, "early"))).isCompletedExceptionally();
+        assertThat(ranges.write(setNote(0, "early"))).isCompleted();
         ranges.deliverAll();
         assertThat(ranges.write(setNote(0, "new"))).isCompleted();
 
         assertThat(streams.get(0).describeChanges())
-                .containsExactly("INSERT [] [old]", "TRUNCATE [] []", "INSERT [] [new]");
+                .containsExactly("INSERT [] [old]", "TRUNCATE [] []", "INSERT [] [early]", "UPDATE [early] [new]");
         assertThat(streams.get(1).describeChanges()).containsExactly("INSERT [] [old]", "TRUNCATE [] []");
     }
 
     @Test
-    void aSecondTruncationJoinsTheFirst() {
+    void aSecondTruncationFollowsTheFirst() {
         streams.forEach(TestStream::truncateTable);
         ranges.deliverAll();
 
-        assertThat(streams.get(1).describeChanges()).containsExactly("INSERT [] [old]", "TRUNCATE [] []");
+        assertThat(streams.get(1).describeChanges())
+                .containsExactly("INSERT [] [old]", "TRUNCATE [] []", "TRUNCATE [] []");
     }
 
     @Test
@@ -60,10 +61,11 @@ final class TruncatedStreamTest {
 
     @Test
     void aRestartKeepsTheDeferralUntilTheBatchIsApplied() {
-        int newTableId = streams.get(1).getTable().id();
-        assertThat(loadState().getSchema().awaitsTruncation(newTableId)).isTrue();
+        int streamId = ChangeStreams.getStreamId(
+                streams.get(1).getSchema(), streams.get(1).getTable());
+        assertThat(loadState().getSchema().isTruncationDeferred(streamId)).isTrue();
         ranges.deliverAll();
-        assertThat(loadState().getSchema().awaitsTruncation(newTableId)).isFalse();
+        assertThat(loadState().getSchema().isTruncationDeferred(streamId)).isFalse();
     }
 
     private RangeState loadState() {

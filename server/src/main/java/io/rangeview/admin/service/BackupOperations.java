@@ -62,9 +62,11 @@ final class BackupOperations {
     JobStatus startBackup(BackupRequest request) {
         String location = parseLocation(request.location());
         if (!request.equals(
-                BackupRequest.createForBackup(request.location(), request.continuous(), request.keepSeconds()))) {
+                BackupRequest.createForBackup(request.location(), request.continuous(), request.keepSeconds())
+                        .withNewLocation(request.newLocation()))) {
             throw new AdminException(
-                    HTTP_BAD_REQUEST, "a backup takes only the fields location, continuous and keep_seconds");
+                    HTTP_BAD_REQUEST,
+                    "a backup takes only the fields location, continuous, keep_seconds and new_location");
         }
         if (request.keepSeconds() < 0) {
             throw new AdminException(
@@ -72,7 +74,7 @@ final class BackupOperations {
         }
         String name;
         try {
-            name = prepareLocation(location);
+            name = prepareLocation(location, request.newLocation());
         } catch (AdminException exception) {
             recordFailedBackup(location, String.valueOf(exception.getMessage()));
             throw exception;
@@ -91,12 +93,26 @@ final class BackupOperations {
     }
 
     /** Reserves {@code location} for this cluster, and returns the name of its next backup. */
-    private String prepareLocation(String location) {
-        List<Job> unfinishedJobs = metadataAccess.readLatest().jobs().stream()
-                .filter(job -> job.getKind() != JobKind.RESTORE && !job.state().isTerminal())
-                .filter(job -> job.specification().backup() != null
-                        && job.specification().backup().location().equals(location))
-                .toList();
+    private String prepareLocation(String location, boolean isNewLocation) {
+        boolean isEmpty =
+                awaitStorage(storage.listFiles(location, Manifest.DIRECTORY)).isEmpty();
+        List<Job> locationJobs =
+                LocationJobs.listJobs(metadataAccess.readLatest().jobs(), location);
+        List<Job> unfinishedJobs =
+                locationJobs.stream().filter(job -> !job.state().isTerminal()).toList();
+        // A bucket has no mount point.
+        if (isEmpty
+                && !isNewLocation
+                && unfinishedJobs.isEmpty()
+                && !locationJobs.isEmpty()
+                && location.startsWith("/")) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    location + " is empty, although job "
+                            + locationJobs.getLast().id()
+                            + " has backed up to it; mount the location, or if you have emptied it, add --new-location (the field new_location)");
+        }
+
         var ownerFile = new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId());
         // A new file in an unmounted directory would make those jobs take it for their location.
         awaitStorage(
@@ -128,10 +144,13 @@ final class BackupOperations {
     JobStatus startRestore(BackupRequest request) {
         String location = parseLocation(request.location());
         checkTargetTable(request.table(), request.targetTable());
-        if (request.continuous() || request.keepSeconds() != 0 || (request.at() != null && request.backup() != null)) {
+        if (request.continuous()
+                || request.newLocation()
+                || request.keepSeconds() != 0
+                || (request.at() != null && request.backup() != null)) {
             throw new AdminException(
                     HTTP_BAD_REQUEST,
-                    "a restore takes at most one of the fields at and backup, and neither continuous nor keep_seconds");
+                    "a restore takes at most one of the fields at and backup, and none of continuous, keep_seconds and new_location");
         }
         if (request.at() != null) {
             return startRestoreAtTime(location, request, parseTime(request.at()));
