@@ -192,7 +192,7 @@ final class HostedGroup implements RaftGroup {
     }
 
     private long getReadBarrierIndex() {
-        return expiryBarrier.getIndex(host.runtime().clusterClock().getTimeMicros());
+        return expiryBarrier.getIndex(host.runtime().clusterClock().getCausalTimeMicros());
     }
 
     @Override

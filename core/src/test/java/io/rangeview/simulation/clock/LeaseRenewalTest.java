@@ -76,6 +76,28 @@ final class LeaseRenewalTest {
     }
 
     @Test
+    void readAfterTheExpirySeesAnUncommittedRenewalOfALeaderWhoseClocksHaveStopped() {
+        int leaderIndex = cluster.findLeaderIndex();
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        advanceToMillisOfSecond(990);
+        cluster.getMachine(leaderIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(-800));
+        delayDisks();
+        PartitionWrite renewal = new PartitionWrite(
+                        Shipments.TABLE.id(), 1, KEY, createAssignment(600), WriteTimestamp.NONE, true)
+                .withConditions(new Conditions(List.of(new Condition.RowExists(KEY, true)), List.of()));
+        CompletableFuture<ConditionResult> result = cluster.callNode(
+                leaderIndex,
+                node -> CompletableFuture.completedFuture(node.getDatabase().writeIf(renewal)));
+        cluster.runFor(Duration.ofMillis(20));
+
+        int rowCount = cluster.countRows((leaderIndex + 1) % 3, Shipments.TABLE);
+
+        assertThat(cluster.callNode(leaderIndex, _ -> result).isApplied()).isTrue();
+        assertThat(rowCount).isOne();
+    }
+
+    @Test
     void readAfterTheExpirySeesAnUncommittedIndexWrite() {
         advanceToMillisOfSecond(100);
         cluster.write(
