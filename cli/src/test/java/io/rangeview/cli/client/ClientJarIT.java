@@ -177,6 +177,16 @@ class ClientJarIT {
     }
 
     @Test
+    void conditionalWritePrecedesTheNextPlainWrite() {
+        orderedSession.execute(bindUpdate(orderedSession, "start"));
+        HeldWrite first = holdWrite(orderedSession, createUpdate("depot = 'north'", "IF EXISTS"));
+
+        finishWrites(first, sendSecondWrite(orderedSession, bindUpdate(orderedSession, "south")));
+
+        assertThat(readRow(orderedSession)).isEqualTo("south null");
+    }
+
+    @Test
     void conditionalWritePrecedesTheNextWrite() {
         Function<CqlSession, String> scenario = session -> {
             selectNewRow();

@@ -82,6 +82,7 @@ final class TransactionClients {
     private final int routeCount;
     private long meanIntervalNanos = MEAN_INTERVAL_NANOS;
     private boolean isStopped;
+    private int stopListReadCount;
 
     TransactionClients(SimulatedCluster cluster, Clients clients, boolean isArchived) {
         this.cluster = cluster;
@@ -332,7 +333,10 @@ final class TransactionClients {
                         TransactionTables.getStopKeys(table, row.route(), row.stop(), row.stop() + 1)))
                 .toList();
         long startNanos = simulator.getNowNanos();
-        List<KeyRange> snapshotKeys = requests.stream().map(ReadRequest::keys).toList();
+        // A coordinator of release 0.4.0 lists no keys.
+        List<KeyRange> snapshotKeys = stopListReadCount++ % 2 == 0
+                ? requests.stream().map(ReadRequest::keys).toList()
+                : List.of();
         String description = "read of two stops of " + table.name() + " through " + machine;
         clients.send(
                 machine,

@@ -37,12 +37,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /** Adds whole copies of the {@link TransactionTables} to their history: the stored rows at the end, and backups. */
 final class TransactionSnapshots {
     private static final int MAX_BACKUP_COUNT = 2;
     private static final int RESTORED_TIME_COUNT = 3;
+    private static final int RESTORED_EARLIER_TIME_COUNT = 2;
 
     /** A restored time can include a later write that precedes one of its batches. */
     private static final long MAX_PREPARE_DELAY_NANOS = 250_000_000;
@@ -115,6 +116,18 @@ final class TransactionSnapshots {
             Job job = cluster.getLatestMetadata().findArchiveJob();
             return job == null || ArchiveProgress.fromJob(job).endMicros() > endMicros + ClusterClock.TOLERANCE_MICROS;
         });
+        // The time of a part is likely to divide its transaction.
+        restoreCandidateTimes(change -> change instanceof ArchivedChange.TransactionPart, 0, RESTORED_TIME_COUNT, "time");
+        // A part that waits follows the other kinds, so their times come just after the cut.
+        restoreCandidateTimes(
+                change -> !(change instanceof ArchivedChange.TransactionPart || change instanceof ArchivedChange.RowVersion),
+                -1,
+                RESTORED_EARLIER_TIME_COUNT,
+                "earlier");
+    }
+
+    private void restoreCandidateTimes(
+            Predicate<ArchivedChange> isCandidate, long offsetMicros, int timeCount, String namePrefix) {
         List<Map.Entry<String, Long>> candidates = new ArrayList<>();
         for (String backupName : Manifest.listBackupNames(
                 awaitStorage(cluster.getBackupStorage().listFiles("/backups", Manifest.DIRECTORY)))) {
@@ -123,27 +136,19 @@ final class TransactionSnapshots {
             cluster.getBackupStorage().getFiles().entrySet().stream()
                     .filter(file -> file.getKey().startsWith("changes/" + backupName))
                     .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
-                    .flatMap(TransactionSnapshots::listCandidateTimes)
+                    .filter(element -> isCandidate.test(element.change()))
+.map(element -> element.timeMicros() + offsetMicros)
                     .filter(micros -> series.findRound(micros) != null
                             && series.findRound(micros + ClusterClock.TOLERANCE_MICROS) != null)
                     .forEach(micros -> candidates.add(Map.entry(backupName, micros)));
         }
         for (int count = 0;
-                count < RESTORED_TIME_COUNT && !candidates.isEmpty() && !cluster.wasDamagedSince(1);
+                count < timeCount && !candidates.isEmpty() && !cluster.wasDamagedSince(1);
                 count++) {
             Map.Entry<String, Long> candidate =
                     candidates.get(simulator.getRandom().nextInt(candidates.size()));
-            addArchivedTime(candidate.getKey(), candidate.getValue(), "time" + count);
+            addArchivedTime(candidate.getKey(), candidate.getValue(), namePrefix + count);
         }
-    }
-
-    /** The time of a part is likely to divide its transaction. A part that waits follows the other kinds, so their times come just after the cut. */
-    private static Stream<Long> listCandidateTimes(ArchiveSegment.Element element) {
-        return switch (element.change()) {
-            case ArchivedChange.TransactionPart _ -> Stream.of(element.timeMicros());
-            case ArchivedChange.RowVersion _ -> Stream.empty();
-            default -> Stream.of(element.timeMicros() - 1);
-        };
     }
 
     private void addArchivedTime(String backupName, long timeMicros, String namePrefix) {

@@ -109,7 +109,7 @@ final class ConditionAfterDryRunTest {
                 .jobId();
         cluster.waitUntil(
                 "the dry run has ended",
-                Duration.ofMinutes(3),
+                Duration.ofSeconds(20),
                 () -> cluster.getMachine(0).getMetadata().findJob(jobId).state().isTerminal());
     }
 

@@ -3,6 +3,7 @@ package io.rangeview.simulation.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -73,6 +74,16 @@ final class RetainedPartitionReadTest {
         cluster.runFor(Duration.ofMillis(200));
 
         assertThat(read).as("read of another row").isCompleted();
+    }
+
+    /** A coordinator of release 0.4.0 lists no keys, and neither does a reversed read before the upgrade is finalized. */
+    @Test
+    @ExpectedFailure(message = "[read of another row without a key list]")
+    void stalledBatchDoesNotDelayTheReadOfAnotherRowWithoutAKeyList() {
+        CompletableFuture<ReadResult> read = startRead(remoteId, 1, List.of());
+        cluster.runFor(Duration.ofMillis(200));
+
+        assertThat(read).as("read of another row without a key list").isCompleted();
     }
 
     @Test
