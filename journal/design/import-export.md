@@ -48,7 +48,7 @@ was killed and resumed too. The sorted exports of the table and of a view had th
   file from elsewhere, so only one that precedes a formula prefix is stripped. That still damaged `'-' means unknown`. A new marker in the
   file would not cover the exports of 0.3.0, and an option alone would break one of the two cases by default. So the apostrophe is stripped only
   where the quoting is that of an export: some but not all names, and all text of the row. A spreadsheet that saves an export drops those
-  quotes, so a kept apostrophe gets a notice that names `--apostrophes`. A foreign file still loses it if its header is partly quoted, or is one quoted name, and all text of that row is quoted too.
+  quotes, so a kept apostrophe gets a notice that names `--apostrophes`. A foreign file still loses it if it has [the quotes of an export](../bugs/import-export/import-strips-apostrophe.md).
 - A script wrote 79 variants of a CSV file and 56 of a JSON Lines file, as people and spreadsheets save them. One was
   misread silently: in a file that quotes every field, null became empty text. A fully quoted header now switches that.
   Bare `NaN` in JSON, which Python writes, was rejected and is now accepted. Extra columns, ambiguous dates and numbers,

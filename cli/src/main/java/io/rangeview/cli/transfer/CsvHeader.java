@@ -1,5 +1,6 @@
 package io.rangeview.cli.transfer;
 
+import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
@@ -28,6 +29,8 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     static final int SAMPLE_LENGTH = 1 << 19;
 
     static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final Pattern PLAIN_NAME = Pattern.compile("\\w+");
+
     private static final int MAX_TITLE_RECORDS = 30;
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
@@ -140,9 +143,10 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
         return fields.stream().noneMatch(Field::isQuoted);
     }
 
-    /** {@link RowEncoder} quotes a single name, and of several fields at least one but never all. */
+    /** {@link RowEncoder} quotes a single name, and of several fields at least one but never all. Only the first may need no quotes. */
     boolean isPossiblyFromExport() {
-        return !isPossiblyFromCqlsh() && (fields.size() == 1 || !isQuoted());
+        return !isPossiblyFromCqlsh() && (fields.size() == 1 || !isQuoted())
+                && fields.stream().skip(1).noneMatch(field -> field.isQuoted() && PLAIN_NAME.matcher(field.text()).matches());
     }
 
     private boolean hasUnquotedSeparator() {

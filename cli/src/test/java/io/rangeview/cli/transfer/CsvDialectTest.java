@@ -3,6 +3,7 @@ package io.rangeview.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.testing.ExpectedFailure;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
@@ -66,11 +67,22 @@ class CsvDialectTest {
                 "id,note\n\"a\",\"'-' means unknown\"\n",
                 "\"id\",\"note\"\n\"a\",\"'-' means unknown\"\n",
                 "\"id\",note\na,\"'-' means unknown\"\n",
+                "id,\"note\"\n\"a\",\"'-' means unknown\"\n",
+                "\"id\",\"note\",\n\"a\",\"'-' means unknown\",\n",
                 "\"id\",note\nid,note\n\"a\",\"'-' means unknown\"\n"
             })
     void keepsTheApostropheInAFileThatIsNoExport(String text) throws IOException {
         assertThat(readValues(text)).containsExactly("'-' means unknown");
         assertThat(log.toString()).containsOnlyOnce("--apostrophes remove");
+    }
+
+    /** An export of the text without its first apostrophe has the same bytes. */
+    @Test
+    @ExpectedFailure(message = "[values of the foreign file]")
+    void keepsTheApostropheInAForeignFileWithTheQuotesOfAnExport() throws IOException {
+        assertThat(readValues("\"id\",note\r\n\"a\",\"'-' means unknown\"\r\n"))
+                .as("values of the foreign file")
+                .containsExactly("'-' means unknown");
     }
 
     @Test
