@@ -153,7 +153,7 @@ final class AvailabilityClassifier {
             return new Availability(Level.DEGRADED, "Refusing requests", effect.toString());
         }
         if (status.healthy()) {
-            String backupProblem = findBackupProblem(status.backup());
+            String backupProblem = findBackupProblem(status);
             return new Availability(
                     backupProblem == null ? Level.HEALTHY : Level.DEGRADED,
                     requireNonNullElse(backupProblem, "Healthy"),
@@ -165,12 +165,28 @@ final class AvailabilityClassifier {
         return new Availability(Level.DEGRADED, "Degraded", effect.toString());
     }
 
-    private static @Nullable String findBackupProblem(@Nullable BackupStatus backup) {
+    private static @Nullable String findBackupProblem(ClusterStatus status) {
+        BackupStatus backup = status.backup();
         if (backup != null && !backup.failures().isEmpty()) {
             return "The last backup failed";
         }
+        if (status.jobs().stream().anyMatch(job -> isUnresolvedVerificationFailure(job, status.jobs()))) {
+            return "A backup failed its verification";
+        }
         BackupStatus.Archive archive = backup == null ? null : backup.archive();
         return archive != null && archive.isBehind() ? "The continuous backup is behind" : null;
+    }
+
+    /** A later backup or restore that succeeds at the same location resolves the failure, and so does a verification. */
+    private static boolean isUnresolvedVerificationFailure(JobStatus job, List<JobStatus> jobs) {
+        String location = job.location();
+        return location != null
+                && job.dryRun()
+                && job.state().equals(JobState.FAILED.name())
+                && jobs.stream()
+                        .noneMatch(other -> other.endTimeMillis() > job.endTimeMillis()
+                                && other.state().equals(JobState.DONE.name())
+                                && location.equals(other.location()));
     }
 
     private static Availability describeMaintenance(ClusterStatus status, String effect) {

@@ -95,7 +95,9 @@ function describeWork(status) {
     return 'the backup is intact';
   }
   const rows = formatQuantity(status.rebuilt_rows, 'row');
-  return status.location === null ? `wrote ${rows}` : `copied ${rows}, ${formatBytes(status.scanned_bytes)}`;
+  return status.location === null
+    ? `wrote ${rows}, summed over the replicas`
+    : `copied ${rows}, ${formatBytes(status.scanned_bytes)}`;
 }
 
 function describeWait({status, awaited_nodes: awaitedNodes}) {
