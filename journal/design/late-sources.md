@@ -63,4 +63,4 @@ So overload can now refuse reads of a view whose `max_staleness` is below about 
 ## An election that never ended
 
 With a site down and one survivor's syncs at 1 s, that node handed over its ranges, and they never got a leader: its vote always arrived after the candidate's timeout. A follower and a candidate already waited for their *own* syncs, so uniformly slow disks worked.
-A campaign that ends without a rejection now doubles the next one's timeout, up to four times. The ranges then had leaders after 4 s, and 42 instead of 431 view reads failed. Syncs of 2 s still elect nobody; no write could meet its timeout there.
+A campaign that ends without a rejection now doubles the next one's timeout, up to four times. The ranges then had leaders after 4 s, and 42 instead of 431 view reads failed. Much slower syncs [still elect nobody](../bugs/membership/slow-voter-prevents-election.md); no write could meet its timeout there.

@@ -12,6 +12,6 @@ and the status named neither. With the default retention, this takes an outage o
 
 **What remains.** The limit in bytes still trims such records, because it protects the disk. A range acknowledges few writes without that match.
 
-**Test.** `LateAuditTest`.
+**Test.** `LateAuditTest`. Its case with a limit of 4 KiB reproduces what remains: both replicas wait for the third, and one keeps the old row. It is expected to fail.
 
 **Cost.** One read for each range and trimming.

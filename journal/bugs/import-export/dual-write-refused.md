@@ -10,6 +10,6 @@
 
 **Rejected, and what remains.** Letting the late driver timestamp lose would silently drop the writes of a client whose clock steps back ([undecidable](../../design/write-order.md#one-writer-with-falling-timestamps)). So `setQueryTimestamp` can still be refused, with a message that names `USING TIMESTAMP`. Matching unmarked elements would merge two appends with one timestamp, which Cassandra keeps. A timestamp more than a day from the cluster time is not matched, as it may be a constant. Concurrent appends to one list can still have another order in each cluster, which `compare` finds.
 
-**Test.** `TransferTimesIT.listWriteWithUsingTimestampThatFollowsItsCopyIsStoredOnce`. `distinctAppendsWithOneUsingTimestampAreAllStored` guards the other direction.
+**Test.** `TransferTimesIT.listWriteWithUsingTimestampThatFollowsItsCopyIsStoredOnce`. `distinctAppendsWithOneUsingTimestampAreAllStored` guards the other direction. `listWriteWithADistantTimestampThatFollowsItsCopyIsStoredOnce` is expected to fail: it sends the target the same requests as that test, and [needs another answer](../../design/indistinguishable-histories.md#other-systems-data).
 
 **Cost.** The application's statements change during the move. A list write with `USING TIMESTAMP` scans the list's stamps once more. Stamps do not grow.

@@ -17,5 +17,5 @@ row is charged twice. So 40,000 small rows a second are written faster than they
 
 Any new message changes a seed's trace. So that replay sent pins only from the stalled index on.
 
-**Limit.** A replica still cannot catch up with writes that are faster than its network and disk, or if the source has no room for the pinned change log.
+**Limit.** `PacedSnapshotTest.catchesUpIfItsDiskIsSlowerThanTheWrites` reproduces it, and is expected to fail. Only slowing all writes to the returning disk would pass it. A replica still cannot catch up with writes that are faster than its network and disk, or if the source has no room for the pinned change log.
 The effect of an unpaced copy on clients' latency is not measured.

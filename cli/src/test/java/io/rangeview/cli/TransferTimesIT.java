@@ -92,6 +92,20 @@ class TransferTimesIT {
                 .containsExactlyInAnyOrder("[stops:[1,1]]", "[stops:[2,2]]", "[stops:[3]]");
     }
 
+    /** The target gets the same requests as from the constant append of {@link #distinctAppendsWithOneUsingTimestampAreAllStored}. */
+    @Test
+    @ExpectedFailure(message = "[list after the dual write]")
+    void listWriteWithADistantTimestampThatFollowsItsCopyIsStoredOnce() {
+        executeOnBothTables("CREATE TABLE %s (id int PRIMARY KEY, stops list<int>)");
+        String append = "UPDATE %s USING TIMESTAMP 5 SET stops += [1] WHERE id = 1";
+        session.execute(append.replace("%s", source));
+
+        copyWithWriteTimes();
+        session.execute(append.replace("%s", target));
+
+        assertThat(readRows("stops", target)).as("list after the dual write").containsExactly("[stops:[1]]");
+    }
+
     @Test
     void distinctAppendsWithOneUsingTimestampAreAllStored() {
         executeOnBothTables("CREATE TABLE %s (id int PRIMARY KEY, stops list<int>)");

@@ -3,6 +3,7 @@ package io.rangeview.query;
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.ClientState;
@@ -13,6 +14,7 @@ import io.rangeview.query.api.RowCopy.ColumnCopy;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.TimeRun;
 import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +155,18 @@ class MergeTest {
                 () -> execute("CHUNK" + ROW_KEY, new CopyChunk(1, 0, PartitionWrite.MAX_BYTES + 1, copy).toBytes()),
                 Kind.INVALID,
                 "size of the write");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal of another client's row]")
+    void abandonedCopyOfOneByteBlocksNoOtherClient() {
+        byte[] copy = createLongList(5).toBytes();
+        execute("CHUNK" + ROW_KEY, new CopyChunk(1, 0, PartitionWrite.MAX_BYTES, new byte[1]).toBytes());
+        fixture.client = new ClientState("library", QueryFixture.WRITER_ID + 1, null).withSuperuser("admin");
+
+        assertThatCode(() -> sendChunk(1, copy, 0, copy.length))
+                .as("refusal of another client's row")
+                .doesNotThrowAnyException();
     }
 
     private void assertInvalid(ColumnCopy column, String expectedText) {

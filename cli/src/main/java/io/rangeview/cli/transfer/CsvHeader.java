@@ -1,6 +1,5 @@
 package io.rangeview.cli.transfer;
 
-import java.util.regex.Pattern;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.rangeview.cli.transfer.CsvRecords.CsvRecord;
 import io.rangeview.cli.transfer.CsvRecords.Field;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -145,8 +145,12 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
 
     /** {@link RowEncoder} quotes a single name, and of several fields at least one but never all. Only the first may need no quotes. */
     boolean isPossiblyFromExport() {
-        return !isPossiblyFromCqlsh() && (fields.size() == 1 || !isQuoted())
-                && fields.stream().skip(1).noneMatch(field -> field.isQuoted() && PLAIN_NAME.matcher(field.text()).matches());
+        return !isPossiblyFromCqlsh()
+                && (fields.size() == 1 || !isQuoted())
+                && fields.stream()
+                        .skip(1)
+                        .noneMatch(field -> field.isQuoted()
+                                && PLAIN_NAME.matcher(field.text()).matches());
     }
 
     private boolean hasUnquotedSeparator() {

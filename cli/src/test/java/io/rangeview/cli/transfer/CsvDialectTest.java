@@ -3,7 +3,6 @@ package io.rangeview.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.testing.ExpectedFailure;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
@@ -14,6 +13,7 @@ import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.Notation;
 import io.rangeview.cli.value.Notation.BlobFormat;
 import io.rangeview.cli.value.ValueFormatter;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;

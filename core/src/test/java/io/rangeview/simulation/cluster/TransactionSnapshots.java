@@ -117,10 +117,12 @@ final class TransactionSnapshots {
             return job == null || ArchiveProgress.fromJob(job).endMicros() > endMicros + ClusterClock.TOLERANCE_MICROS;
         });
         // The time of a part is likely to divide its transaction.
-        restoreCandidateTimes(change -> change instanceof ArchivedChange.TransactionPart, 0, RESTORED_TIME_COUNT, "time");
+        restoreCandidateTimes(
+                change -> change instanceof ArchivedChange.TransactionPart, 0, RESTORED_TIME_COUNT, "time");
         // A part that waits follows the other kinds, so their times come just after the cut.
         restoreCandidateTimes(
-                change -> !(change instanceof ArchivedChange.TransactionPart || change instanceof ArchivedChange.RowVersion),
+                change -> !(change instanceof ArchivedChange.TransactionPart
+                        || change instanceof ArchivedChange.RowVersion),
                 -1,
                 RESTORED_EARLIER_TIME_COUNT,
                 "earlier");
@@ -137,14 +139,12 @@ final class TransactionSnapshots {
                     .filter(file -> file.getKey().startsWith("changes/" + backupName))
                     .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
                     .filter(element -> isCandidate.test(element.change()))
-.map(element -> element.timeMicros() + offsetMicros)
+                    .map(element -> element.timeMicros() + offsetMicros)
                     .filter(micros -> series.findRound(micros) != null
                             && series.findRound(micros + ClusterClock.TOLERANCE_MICROS) != null)
                     .forEach(micros -> candidates.add(Map.entry(backupName, micros)));
         }
-        for (int count = 0;
-                count < timeCount && !candidates.isEmpty() && !cluster.wasDamagedSince(1);
-                count++) {
+        for (int count = 0; count < timeCount && !candidates.isEmpty() && !cluster.wasDamagedSince(1); count++) {
             Map.Entry<String, Long> candidate =
                     candidates.get(simulator.getRandom().nextInt(candidates.size()));
             addArchivedTime(candidate.getKey(), candidate.getValue(), namePrefix + count);

@@ -7,15 +7,18 @@ import io.rangeview.node.NodeOptions;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LateAuditTest {
     private static final Duration RETENTION = Duration.ofSeconds(3);
+    private static final long CHANGE_LOG_MAX_BYTES = 4096;
     private static final int ROW_COUNT = 2;
     private static final int OLD_DRIVER = 1;
     private static final int NEW_DRIVER = 2;
@@ -28,13 +31,36 @@ final class LateAuditTest {
                 new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),
                 ShipmentCluster.createOptions(RETENTION, NodeOptions.DEFAULT.queueBytes()),
                 ShipmentCluster.LARGE_LOG_OPTIONS);
-        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, OLD_DRIVER, 10);
+
+        assertAuditRepairsMissedUpdate(cluster, driftedIndex, ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[drivers after the audit]")
+    void findsAMissedUpdateThatTheSizeLimitHasTrimmedFromTheChangeLog() {
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        ShipmentCluster cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 3),
+                new NodeOptions(
+                        defaults.requestTimeout(),
+                        defaults.changeLogRetention(),
+                        CHANGE_LOG_MAX_BYTES,
+                        defaults.imageLogMaxBytes(),
+                        defaults.memoryBytesPerShard()),
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+
+        assertAuditRepairsMissedUpdate(cluster, 0, 100);
+    }
+
+    private static void assertAuditRepairsMissedUpdate(ShipmentCluster cluster, int driftedIndex, int rowCount) {
+        cluster.writeRows(cluster.getMachine(0), rowCount, OLD_DRIVER, 10);
         cluster.getMachine(2).getProcess().kill();
         cluster.runFor(Duration.ofSeconds(10));
 
         cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
         cluster.getMachine(driftedIndex).skipWrite();
-        for (int id = 0; id < ROW_COUNT; id++) {
+        for (int id = 0; id < rowCount; id++) {
             var _ = cluster.startWrite(
                     cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER, 10)));
             cluster.runFor(Duration.ofMillis(100));
@@ -45,7 +71,9 @@ final class LateAuditTest {
 
         for (Machine machine : cluster.getMachines().subList(0, 2)) {
             assertThat(ShipmentCluster.listValues(cluster.listStoredRows(machine, Shipments.TABLE), Shipments.DRIVER))
-                    .containsExactly(NEW_DRIVER, NEW_DRIVER);
+                    .as("drivers after the audit")
+                    .hasSize(rowCount)
+                    .containsOnly(NEW_DRIVER);
         }
     }
 }

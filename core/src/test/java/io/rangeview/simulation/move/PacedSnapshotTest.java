@@ -8,6 +8,7 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.log.RaftLogOptions;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +44,43 @@ final class PacedSnapshotTest {
         }
 
         assertThat(isFollowingLog()).as("whether the replica follows the log").isTrue();
+    }
+
+    @Test
+    void catchesUpIfItsDiskIsFasterThanTheWrites() {
+        assertCatchesUpDuringLargeWrites(Duration.ofMillis(1));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[entries after the last snapshot]")
+    void catchesUpIfItsDiskIsSlowerThanTheWrites() {
+        assertCatchesUpDuringLargeWrites(Duration.ofMillis(30));
+    }
+
+    private void assertCatchesUpDuringLargeWrites(Duration diskLatency) {
+        receiver.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        writeLargeRows(PARTITION_COUNT);
+
+        receiver.start();
+        receiver.getDisk().setLatencyNanos(diskLatency.toNanos());
+        writeLargeRows(5 * PARTITION_COUNT);
+
+        RaftLog log = receiver.getProcess().getRaftLog();
+        assertThat(log.getBaseIndex(0)).as("index of the last snapshot").isGreaterThan(PARTITION_COUNT);
+        assertThat(log.getGroup(0).lastIndex() - log.getBaseIndex(0))
+                .as("entries after the last snapshot")
+                .isPositive();
+    }
+
+    private void writeLargeRows(int rowCount) {
+        for (int index = 0; index < rowCount; index++) {
+            var _ = cluster.startWrite(
+                    cluster.getMachine(0),
+                    index % PARTITION_COUNT,
+                    List.of(ShipmentCluster.createUpsert(0, writeCount++, 10_000)));
+            cluster.runFor(WRITE_INTERVAL);
+        }
     }
 
     private void writePartition() {

@@ -80,6 +80,17 @@ final class ChallengedWriteTest {
         assertThat(range.listRecords(table.id())).hasSize(1);
     }
 
+    /** The challenge is a timeout for a driver that never retries. */
+    @Test
+    @ExpectedFailure(message = "[answer to the new write]")
+    void newWriteOfASlowClockIsAppliedAfterATruncation() {
+        truncateTable();
+
+        assertThat(write(createArrival(WRITER, NOW_MICROS - 30 * SECOND), SOUTH))
+                .as("answer to the new write")
+                .isEqualTo(Answer.APPLIED);
+    }
+
     @Test
     void attemptWithUsingTimestampIsChallengedAfterATruncation() {
         Attempt attempt = createArrival(WRITER, NOW_MICROS).attempt();

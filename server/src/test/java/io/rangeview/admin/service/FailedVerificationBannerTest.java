@@ -2,7 +2,6 @@ package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
@@ -10,6 +9,7 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.runtime.netty.SystemClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ final class FailedVerificationBannerTest {
     /** A restore is only a verification. */
     private void addJob(JobKind kind, String location, JobState state) {
         var options = new BackupOptions(location, "first", null, null, false);
-        long id = jobs.size() + 1;
+        long id = jobs.size() + 1L;
         jobs.add(new Job(
                 id,
                 JobSpecification.createBackupJob(kind, 2, options, kind == JobKind.RESTORE),
@@ -80,6 +80,10 @@ final class FailedVerificationBannerTest {
                 metadata.roles(),
                 List.of(),
                 JobTotals.ZERO);
-        return new ClusterMonitor(node, new SystemClock()).getDashboard().join().availability().headline();
+        return new ClusterMonitor(node, new SystemClock())
+                .getDashboard()
+                .join()
+                .availability()
+                .headline();
     }
 }
