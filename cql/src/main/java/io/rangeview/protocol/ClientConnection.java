@@ -59,7 +59,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.isOverConnectionLimit = isOverConnectionLimit;
         this.usage = server.nodeUsage().createForConnection(limits);
         this.readWindow = new ReadWindow(channel, usage);
-        this.queue = new ResponseQueue(channel, usage, readWindow::requestStart);
+        this.queue = new ResponseQueue(channel, usage, this::handleSentBytes);
         this.format = new WireFormat(queue, usage);
         this.responses = new ResponseWriter(server, queue, usage, format);
         this.session = new ClientSession(
@@ -93,6 +93,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         });
     }
 
+    /** As in {@link StopNotices}. Thread-safe. */
+    boolean mayLackNodes() {
+        return stopNotices.mayLackNodes();
+    }
+
     /** As {@link #closeWhenIdle}, unless the client closes this connection itself after another node's {@link StopNotices}. Thread-safe. */
     void closeUnlessClientLeaves() {
         channel.eventLoop().execute(() -> {
@@ -110,7 +115,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         var _ = channel.eventLoop()
                 .schedule(
                         () -> {
-                            if (usage.getRequestCount() == 0) {
+                            if (usage.getRequestCount() == 0 && !session.hasBlockedResponses()) {
                                 stopReading();
                                 queue.requestClose();
                             } else if (channel.isActive()) {
@@ -155,6 +160,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             input.release();
         }
         queue.pauseReadingIfBacklogIsLarge();
+    }
+
+    private void handleSentBytes() {
+        session.handleSentBytes();
+        readWindow.requestStart();
     }
 
     private void readSegments(SegmentReader segments, ByteBuf input) {

@@ -153,6 +153,15 @@ final class ClientSession {
         lateResponseGuard.recordStreamId(streamId);
     }
 
+    void handleSentBytes() {
+        lateResponseGuard.handleSentBytes();
+    }
+
+    /** Returns whether responses wait for room in the {@link ResponseQueue}. */
+    boolean hasBlockedResponses() {
+        return lateResponseGuard.hasBlockedResponses();
+    }
+
     void handleClose() {
         lateResponseGuard.discardResponses();
     }
@@ -164,6 +173,7 @@ final class ClientSession {
     }
 
     private void submitMessage(FrameHeader header, Message message) {
+        lateResponseGuard.recordFailure(header);
         lateResponseGuard.submitResponse(header, 0, () -> responses.writeMessage(header.streamId(), message));
     }
 
@@ -193,11 +203,14 @@ final class ClientSession {
         boolean isLaterPage = request instanceof StatementRequest page && page.options.pagingState() != null;
         lateResponseGuard.addRequest(
                 header, isLaterPage ? QueryOptions.NO_TIMESTAMP : RequestTracker.getTimestampMicros(request));
+        // The id can arrive again before the statement is dispatched.
+        RequestPacer.WaitPolicy policy = lateResponseGuard.getWaitPolicy(header);
         boolean hasLowPriority = hasLowPriority();
         if (!hasLowPriority) {
             server.activity().recordNormalRequest();
         }
         if (request instanceof StatementRequest read && server.statements().isReadOnly(request)) {
+            lateResponseGuard.recordRead(header);
             Pacing pacing = Pacing.classifyRead(read, hasLowPriority);
             ClientState arrivalClient = requests.startRead(request, client);
             readWindow.submitRead(
@@ -206,7 +219,7 @@ final class ClientSession {
                     () -> pauseGuard.submitRead(
                             RequestTracker.getTimestampMicros(request),
                             pauseMicros -> dispatchStatement(
-                                    header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)),
+                                    header, request, pacing, policy, arrivalClient, arrivalNanos, pauseMicros)),
                     cause -> {
                         requests.finishRequest(request);
                         refuseStatement(header, cause);
@@ -227,7 +240,7 @@ final class ClientSession {
                             RequestTracker.getTimestampMicros(request),
                             () -> usesRoleLease || server.statements().mayEvaluateTime(request),
                             pauseMicros -> dispatchStatement(
-                                    header, request, pacing, arrivalClient, arrivalNanos, pauseMicros)));
+                                    header, request, pacing, policy, arrivalClient, arrivalNanos, pauseMicros)));
         }
     }
 
@@ -246,6 +259,7 @@ final class ClientSession {
             FrameHeader header,
             Message request,
             Pacing pacing,
+            RequestPacer.WaitPolicy policy,
             ClientState arrivalClient,
             long arrivalNanos,
             long pauseMicros) {
@@ -258,9 +272,12 @@ final class ClientSession {
                 pacing,
                 request,
                 header.bodyLength(),
-                lateResponseGuard.getWaitPolicy(header),
+                policy,
                 () -> planMemoryQueue.submitRequest(
-                        request, header.bodyLength(), trace == null ? statement : () -> trace.runStatement(statement)));
+                        request,
+                        header.bodyLength(),
+                        policy.mayBeAcknowledged(),
+                        trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {
             if (loop.inEventLoop()) {
                 finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure);
@@ -283,10 +300,13 @@ final class ClientSession {
         int rowBytes = result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0;
         readWindow.recordResponse(header.streamId(), rowBytes);
         try {
-            Message refusal = lateResponseGuard.isLate(header) ? responses.findRefusal(request, rowBytes) : null;
+            Message refusal = lateResponseGuard.mustWait(header) ? responses.findRefusal(request, rowBytes) : null;
             if (refusal != null) {
                 submitMessage(header, refusal);
             } else {
+                if (failure != null) {
+                    lateResponseGuard.recordFailure(header);
+                }
                 lateResponseGuard.submitResponse(
                         header,
                         rowBytes,

@@ -30,6 +30,11 @@ final class ConnectionRegistry {
         connections.forEach(connection -> connection.handleStoppingNodes(addresses));
     }
 
+    /** Returns whether every driver has had the time to add the nodes that {@link StopNotices} had removed. */
+    boolean areNodesRestored() {
+        return connections.stream().noneMatch(ClientConnection::mayLackNodes);
+    }
+
     void closeConnectionsUnlessClientsLeave() {
         connections.forEach(ClientConnection::closeUnlessClientLeaves);
     }

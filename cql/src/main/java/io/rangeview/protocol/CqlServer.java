@@ -144,7 +144,7 @@ public final class CqlServer implements AutoCloseable {
     }
 
     /**
-     * Waits for Java drivers to close their connections ({@link StopNotices}).
+     * Waits for Java drivers to add the nodes that this one has announced as removed, and then to close their connections ({@link StopNotices}).
      * Serves each other connection until it is idle, and closes it. A refusal would make the Java driver retry a write with a new
      * timestamp, and so after its successors. Only connections that stay busy for a second refuse new requests, and get two
      * more seconds for those in flight. It blocks, so do not call it on a shard loop.
@@ -154,6 +154,8 @@ public final class CqlServer implements AutoCloseable {
         if (statusTimer != null) {
             statusTimer.cancel(false);
         }
+        context.connections().publishStoppingNodes(Set.of());
+        waitUntil(context.connections()::areNodesRestored, LEAVE_TIMEOUT_MILLIS);
         startLeaving();
         waitUntil(() -> context.connections().isEmpty() || !isStopAnnounced(), LEAVE_TIMEOUT_MILLIS);
         startDraining();

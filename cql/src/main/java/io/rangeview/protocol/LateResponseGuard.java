@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rangeview.protocol.codec.FrameHeader;
 import io.rangeview.query.api.QueryOptions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * ids are certainly ahead of its own, or until that timeout is well over and the client has passed the id's turn or stopped sending.
  * A client that still waits then has a longer timeout, as cqlsh has.
  *
- * <p>The driver can still time out with a timely response in its socket. So a request that may have received such a response is run in
- * any case, which makes its acknowledgement early and not false.
+ * <p>The driver can still time out with a timely response in its socket, and the node cannot see that. So a second invariant does not
+ * depend on any timeout: a write whose id has just carried a success is never dropped from a queue, even after the connection has
+ * closed. That makes a false acknowledgement an early one.
  */
 final class LateResponseGuard {
     private static final long DEFAULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -49,13 +51,25 @@ final class LateResponseGuard {
     /** While its clock is behind an earlier timestamp, the driver adds 1 for each request. Building one takes far longer. */
     private static final long MAX_STOPPED_CLOCK_STEP_MICROS = 5;
 
-    /** Keeps the time in the kernel's queue short, where the guard cannot see it. */
+    /**
+     * The driver reads its socket in every turn of its loop in which it sends. So a response can reach the next request with its id, or,
+     * if that times out in the same turn, the one after it.
+     */
+    private static final int MAX_SUCCESS_DISTANCE = 2;
+
+    /** Bounds both the kernel's queue and the {@link ResponseQueue}, from which no response can be withdrawn. */
     private static final long MAX_KERNEL_QUEUE_BYTES = 128 << 10;
 
     private final Channel channel;
     private final InFlightUsage usage;
+    private final DeliveryTimeout deliveryTimeout;
     private final Int2ObjectHashMap<Request> requestsByStreamId = new Int2ObjectHashMap<>();
     private final List<Request> heldRequests = new ArrayList<>(0);
+
+    /** Those whose timely responses wait for room in the socket. Their age is checked again then. */
+    private final ArrayDeque<Request> blockedRequests = new ArrayDeque<>(0);
+
+    private long blockedBytes;
     private boolean isEnabled;
     private boolean isCheckScheduled;
     private int idleCheckCount;
@@ -73,8 +87,6 @@ final class LateResponseGuard {
     /** The speed of the link when responses last had to wait for it. */
     private double nanosPerByte;
 
-    private long deliveryTimeoutSeconds;
-    private long deliveryTimeoutEndNanos;
     private long latestTimestampMicros = QueryOptions.NO_TIMESTAMP;
     private @Nullable Request latestRequest;
     private long observedTimeoutNanos;
@@ -100,6 +112,12 @@ final class LateResponseGuard {
         /** That of the previous request, whose own answer can then reach this one in the same way. */
         long previousReuseIntervalNanos;
 
+        /** How many uses of this id ago a success was last written. 1 stands for the previous request. */
+        long successDistance = Integer.MAX_VALUE;
+
+        boolean isRead;
+        boolean hasFailed;
+
         /** The driver timestamp that shows when it was sent, if there is one. */
         long timestampMicros;
 
@@ -109,6 +127,9 @@ final class LateResponseGuard {
 
         @Nullable
         Runnable heldWriter;
+
+        @Nullable
+        Runnable blockedWriter;
 
         int resultBytes;
 
@@ -126,22 +147,20 @@ final class LateResponseGuard {
 
         @Override
         public boolean mayBeAcknowledged() {
-            long timeoutNanos = getObservedTimeoutNanos();
-            return timeoutNanos != 0
-                    && Math.max(reuseIntervalNanos, previousReuseIntervalNanos) >= getLateAgeNanos(timeoutNanos);
+            return !isRead && successDistance <= MAX_SUCCESS_DISTANCE;
         }
     }
 
     LateResponseGuard(Channel channel, InFlightUsage usage) {
         this.channel = channel;
         this.usage = usage;
+        this.deliveryTimeout = new DeliveryTimeout(channel, () -> DeliveryTimeout.isReceiveWindowClosed(channel));
     }
 
     /** Until this call, every response is written at once. */
     void enableChecks() {
         isEnabled = true;
         emptyQueueNanos = getTimeNanos();
-        deliveryTimeoutEndNanos = emptyQueueNanos;
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_QUEUE_BYTES);
     }
 
@@ -179,6 +198,10 @@ final class LateResponseGuard {
         }
         Request request = new Request(header, nowNanos, sendMicros);
         Request previousRequest = requestsByStreamId.put(header.streamId(), request);
+        if (previousRequest != null) {
+            request.successDistance =
+                    previousRequest.isAnswered && !previousRequest.hasFailed ? 1 : previousRequest.successDistance + 1;
+        }
         // A retry was sent later than its timestamp shows.
         if (previousRequest != null && (previousRequest.isAnswered || !isRetry)) {
             recordReuse(previousRequest, request);
@@ -231,10 +254,35 @@ final class LateResponseGuard {
         return isEnabled && findRequest(header) == null;
     }
 
-    /** Returns whether {@link #submitResponse} would now hold the response. */
+    /** Returns whether {@link #submitResponse} would now keep the response in memory. */
+    boolean mustWait(FrameHeader header) {
+        return isLate(header) || (isEnabled && (isSocketFull() || hasBlockedResponses()));
+    }
+
+    boolean hasBlockedResponses() {
+        return !blockedRequests.isEmpty();
+    }
+
+    /** Returns whether the response could reach the client near its timeout. */
     boolean isLate(FrameHeader header) {
         Request request = isEnabled ? findRequest(header) : null;
         return request != null && !request.isFinished && findNearTimeoutNanos(estimateDeliveryAgeNanos(request)) != 0;
+    }
+
+    /** Records that the request changes nothing, so that it need not run if it was acknowledged falsely. */
+    void recordRead(FrameHeader header) {
+        Request request = isEnabled ? findRequest(header) : null;
+        if (request != null) {
+            request.isRead = true;
+        }
+    }
+
+    /** Records that the request's response is an error, which acknowledges no other request. */
+    void recordFailure(FrameHeader header) {
+        Request request = isEnabled ? findRequest(header) : null;
+        if (request != null) {
+            request.hasFailed = true;
+        }
     }
 
     /**
@@ -252,20 +300,64 @@ final class LateResponseGuard {
             return;
         }
         request.resultBytes = byteCount;
-        if (!isLate(header)) {
+        if (!isLate(header) && (isSocketFull() || hasBlockedResponses())) {
+            request.blockedWriter = writer;
+            addBlockedBytes(byteCount);
+            blockedRequests.addLast(request);
+        } else {
+            writeOrHoldResponse(request, writer);
+        }
+    }
+
+    /** Call this when the socket has accepted some bytes. */
+    void handleSentBytes() {
+        if (hasBlockedResponses()) {
+            channel.eventLoop().execute(this::releaseBlockedResponses);
+        }
+    }
+
+    private void releaseBlockedResponses() {
+        while (hasBlockedResponses() && !isSocketFull()) {
+            Request request = blockedRequests.removeFirst();
+            Runnable writer = request.blockedWriter;
+            if (writer != null) {
+                request.blockedWriter = null;
+                addBlockedBytes(-request.resultBytes);
+                writeOrHoldResponse(request, writer);
+            }
+        }
+    }
+
+    private void writeOrHoldResponse(Request request, Runnable writer) {
+        if (!isLate(request.header)) {
             limitDeliveryTime(request);
             writeResponse(request, writer);
             return;
         }
         request.heldWriter = writer;
-        usage.addHeldResponseBytes(byteCount);
+        usage.addHeldResponseBytes(request.resultBytes);
         heldRequests.add(request);
         scheduleCheck();
+    }
+
+    private void addBlockedBytes(long byteCount) {
+        blockedBytes += byteCount;
+        usage.addResponseBytes(byteCount);
+    }
+
+    private boolean isSocketFull() {
+        return countUnsentBytes() >= MAX_KERNEL_QUEUE_BYTES;
+    }
+
+    /** Returns the bytes in the {@link ResponseQueue}. */
+    private long countUnsentBytes() {
+        return usage.getResponseBytes() - usage.getHeldResponseBytes() - blockedBytes;
     }
 
     /** Call this when the channel has closed. */
     void discardResponses() {
         requestsByStreamId.values().forEach(this::finishRequest);
+        blockedRequests.clear();
     }
 
     private void checkHeldResponses() {
@@ -324,19 +416,8 @@ final class LateResponseGuard {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Makes the kernel close the connection rather than deliver this response after its timeout, as after a partition. */
     private void limitDeliveryTime(Request request) {
-        long timeoutSeconds = Math.max(
-                1, TimeUnit.NANOSECONDS.toSeconds(DEFAULT_TIMEOUT_NANOS - estimateDeliveryAgeNanos(request)) - 1);
-        if (timeoutSeconds > deliveryTimeoutSeconds && getTimeNanos() < deliveryTimeoutEndNanos) {
-            return;
-        }
-        deliveryTimeoutEndNanos = getTimeNanos() + DEFAULT_TIMEOUT_NANOS;
-        if (timeoutSeconds != deliveryTimeoutSeconds) {
-            deliveryTimeoutSeconds = timeoutSeconds;
-            channel.config()
-                    .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) TimeUnit.SECONDS.toMillis(timeoutSeconds));
-        }
+        deliveryTimeout.limitDeliveryTime(DEFAULT_TIMEOUT_NANOS - estimateDeliveryAgeNanos(request));
     }
 
     private long estimateDeliveryAgeNanos(Request request) {
@@ -346,15 +427,15 @@ final class LateResponseGuard {
     /** Returns for how long a response would wait behind the unsent ones. */
     private long estimateQueueNanos() {
         long nowNanos = getTimeNanos();
-        long unsentBytes = usage.getResponseBytes() - usage.getHeldResponseBytes();
-        if (unsentBytes == 0) {
+        long unsentBytes = countUnsentBytes();
+        if (unsentBytes + blockedBytes == 0) {
             emptyQueueNanos = nowNanos;
             queuedBytes = 0;
         } else if (nowNanos - emptyQueueNanos >= MIN_TIMEOUT_NANOS) {
             nanosPerByte =
                     (double) (nowNanos - emptyQueueNanos) / Math.max(queuedBytes - unsentBytes, MAX_KERNEL_QUEUE_BYTES);
         }
-        return unsentBytes == 0 ? 0 : (long) ((unsentBytes + MAX_KERNEL_QUEUE_BYTES) * nanosPerByte);
+        return unsentBytes + blockedBytes == 0 ? 0 : (long) ((unsentBytes + MAX_KERNEL_QUEUE_BYTES) * nanosPerByte);
     }
 
     private long getSendNanos(Request request) {
@@ -408,7 +489,11 @@ final class LateResponseGuard {
         if (request.heldWriter != null) {
             usage.addHeldResponseBytes(-request.resultBytes);
         }
+        if (request.blockedWriter != null) {
+            addBlockedBytes(-request.resultBytes);
+        }
         request.heldWriter = null;
+        request.blockedWriter = null;
         request.isFinished = true;
     }
 

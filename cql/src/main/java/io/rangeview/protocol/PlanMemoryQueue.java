@@ -36,6 +36,7 @@ final class PlanMemoryQueue {
             Supplier<CompletableFuture<?>> attempt,
             int byteCount,
             long deadlineNanos,
+            boolean mayBeAcknowledged,
             CompletableFuture<CompletableFuture<?>> lastAttempt) {}
 
     /** @param memory bounds the decoded size of the waiting requests of all connections */
@@ -45,8 +46,13 @@ final class PlanMemoryQueue {
         this.canPrecedeWrites = canPrecedeWrites;
     }
 
-    /** Returns the outcome of the last call of {@code attempt}, which must not throw. */
-    CompletableFuture<?> submitRequest(Message request, int bodyLength, Supplier<CompletableFuture<?>> attempt) {
+    /**
+     * Returns the outcome of the last call of {@code attempt}, which must not throw.
+     *
+     * @param mayBeAcknowledged as in {@link RequestPacer.WaitPolicy}
+     */
+    CompletableFuture<?> submitRequest(
+            Message request, int bodyLength, boolean mayBeAcknowledged, Supplier<CompletableFuture<?>> attempt) {
         PlanMemory.ExhaustedException refusal = null;
         // The predicate depends on the shared statement cache, so it is evaluated at most once.
         boolean overtakesWrites = !waitingWrites.isEmpty() && canPrecedeWrites.test(request);
@@ -61,8 +67,8 @@ final class PlanMemoryQueue {
         if (!memory.tryReserveBytes(byteCount)) {
             return createRefusal("the node's queue for batches and large statements is full");
         }
-        WaitingRequest waitingRequest =
-                new WaitingRequest(attempt, byteCount, getTimeNanos() + WAIT_TIMEOUT_NANOS, new CompletableFuture<>());
+        WaitingRequest waitingRequest = new WaitingRequest(
+                attempt, byteCount, getTimeNanos() + WAIT_TIMEOUT_NANOS, mayBeAcknowledged, new CompletableFuture<>());
         boolean waitsAlone = overtakesWrites || (waitingWrites.isEmpty() && canPrecedeWrites.test(request));
         ArrayDeque<WaitingRequest> queue = waitsAlone ? new ArrayDeque<>(1) : waitingWrites;
         queue.addLast(waitingRequest);
@@ -114,7 +120,9 @@ final class PlanMemoryQueue {
 
     /** A driver may have resent the requests of a closed connection to another node. */
     private CompletableFuture<?> startRequest(WaitingRequest request) {
-        return channel.isActive() ? request.attempt().get() : createRefusal("the connection is closed");
+        return channel.isActive() || request.mayBeAcknowledged()
+                ? request.attempt().get()
+                : createRefusal("the connection is closed");
     }
 
     private long getTimeNanos() {

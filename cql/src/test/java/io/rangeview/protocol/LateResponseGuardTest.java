@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,18 @@ final class LateResponseGuardTest {
     }
 
     @Test
+    void keepsTheConnectionOfAClientWhoseReceiveWindowIsClosed() {
+        var isWindowClosed = new AtomicBoolean(true);
+        new DeliveryTimeout(channel, isWindowClosed::get).limitDeliveryTime(MILLISECONDS.toNanos(2_000));
+
+        advanceMillis(500);
+        assertThat(socketOptions).containsEntry(EpollChannelOption.TCP_USER_TIMEOUT, 0);
+        isWindowClosed.set(false);
+        advanceMillis(500);
+        assertThat(socketOptions).containsEntry(EpollChannelOption.TCP_USER_TIMEOUT, 1_000);
+    }
+
+    @Test
     void holdsTheResponseToARequestThatWaitedInTheSocket() {
         answerRequest(sendRequest(1, 15_000), "late");
 
@@ -257,6 +270,49 @@ final class LateResponseGuardTest {
         assertThat(policy.mayBeAcknowledged()).isTrue();
         assertThat(otherPolicy.mayBeAcknowledged()).isFalse();
         assertThat(guard.isLate(successor)).as("late by a timeout of 100 ms").isFalse();
+    }
+
+    @Test
+    void runsTheTwoWritesThatFollowASuccessOnItsIdBeforeAnyTimeoutIsKnown() {
+        answerRequest(sendRequest(1, 0), "unread at the timeout");
+        advanceMillis(100);
+
+        List<Boolean> flags = IntStream.range(0, 3)
+                .mapToObj(_ -> guard.getWaitPolicy(sendRequest(1, 0)).mayBeAcknowledged())
+                .toList();
+
+        assertThat(flags).containsExactly(true, true, false);
+    }
+
+    @Test
+    void checksTheAgeOfAResponseAgainOnceTheSocketHasRoom() {
+        usage.addResponseBytes(1 << 20);
+        answerRequest(sendRequest(1, 7_900), "late by then");
+        answerRequest(sendRequest(2, 0), "abandoned");
+        answerRequest(sendRequest(3, 0), "timely");
+        advanceMillis(200);
+        sendRequest(2, 0);
+        assertThat(writtenResponses).isEmpty();
+
+        usage.addResponseBytes(-(1 << 20));
+        guard.handleSentBytes();
+        channel.runPendingTasks();
+
+        assertThat(writtenResponses).containsExactly("timely");
+        guard.discardResponses();
+        assertThat(usage.getResponseBytes()).isZero();
+    }
+
+    @Test
+    void mayDropAWriteThatFollowsAnErrorAndAnyRead() {
+        FrameHeader refusedWrite = sendRequest(1, 0);
+        guard.recordFailure(refusedWrite);
+        answerRequest(refusedWrite, "error");
+        FrameHeader read = sendRequest(0, 0);
+        guard.recordRead(read);
+
+        assertThat(guard.getWaitPolicy(sendRequest(1, 0)).mayBeAcknowledged()).isFalse();
+        assertThat(guard.getWaitPolicy(read).mayBeAcknowledged()).isFalse();
     }
 
     @Test

@@ -107,6 +107,16 @@ final class PlanMemoryQueueTest {
     }
 
     @Test
+    void startsARequestThatMayBeAcknowledgedAfterAClose() {
+        CompletableFuture<?> result = submitRequest(queue, "acknowledged", LARGE_PLAN_BYTES);
+        channel.close().syncUninterruptibly();
+
+        finishRequest("first");
+
+        assertThat(result).isCompleted();
+    }
+
+    @Test
     void answersARequestWhoseStatementIsPreparedAsAReadMeanwhile() {
         var isPrepared = new AtomicBoolean();
         var racingQueue = new PlanMemoryQueue(
@@ -129,6 +139,7 @@ final class PlanMemoryQueueTest {
         return connectionQueue.submitRequest(
                 new Query(name),
                 BODY_BYTES,
+                name.equals("acknowledged"),
                 () -> CompletableFuture.runAsync(
                         () -> {
                             PlanMemory.Reservation reservation = memory.createReservation();

@@ -3,7 +3,6 @@ package io.rangeview.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ final class StoppedSiteTest {
     private final TestCluster cluster = new TestCluster(2);
 
     @Test
-    @ExpectedFailure(message = "[connections of the restarted node]")
     void javaDriverReconnectsToTheRestartedNode() throws InterruptedException {
         try (CqlSession session = cluster.createSessionBuilder().build()) {
             cluster.database.stoppingNodeIds.add(2L);
