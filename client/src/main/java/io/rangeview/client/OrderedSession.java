@@ -5,7 +5,6 @@ import com.datastax.dse.driver.internal.core.cql.reactive.DefaultReactiveResultS
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Statement;
-import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import com.datastax.oss.driver.api.core.session.Request;
 import com.datastax.oss.driver.api.core.type.reflect.GenericType;
 import com.datastax.oss.driver.internal.core.cql.ResultSets;
@@ -107,10 +106,11 @@ public final class OrderedSession extends SessionWrapper implements CqlSession {
         entries.put(
                 Payloads.SEQUENCE_KEY,
                 ByteBuffer.allocate(2 * Long.BYTES).putLong(0, sessionId).putLong(Long.BYTES, sequenceNumber));
-        Optional<String> truncatedTable =
-                scope.wholeTables.isEmpty() ? Optional.empty() : resolver.findTruncatedTable(statement);
-        Map<String, Long> fencedTruncations =
-                truncatedTable.isPresent() ? Map.of() : truncations.selectTruncations(scope);
+        Optional<String> removalTarget =
+                scope.partitionsByTable.isEmpty() ? resolver.findRemovalTarget(statement) : Optional.empty();
+        Map<String, Long> fencedTruncations = removalTarget.isPresent()
+                ? Map.of()
+                : truncations.selectTruncations(target -> resolver.mayWriteTo(statement, target));
         if (!fencedTruncations.isEmpty()) {
             entries.put(
                     Payloads.FENCE_KEY, StandardCharsets.UTF_8.encode(String.join(",", fencedTruncations.keySet())));
@@ -118,8 +118,8 @@ public final class OrderedSession extends SessionWrapper implements CqlSession {
         return session.executeAsync(Payloads.addEntries(statement, entries)).whenComplete((result, failure) -> {
             if (failure == null) {
                 truncations.removeTruncations(fencedTruncations);
-            } else if (!(failure instanceof QueryValidationException)) {
-                truncatedTable.ifPresent(name -> truncations.addTruncation(name, sequenceNumber));
+            } else if (TruncationTracker.isOutcomeUnknown(failure)) {
+                removalTarget.ifPresent(name -> truncations.addTruncation(name, sequenceNumber));
             }
         });
     }

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,17 +79,33 @@ final class ScopeResolver {
         return scope;
     }
 
-    /** Returns the qualified name of the table if {@code statement} is a {@code TRUNCATE}. */
-    Optional<String> findTruncatedTable(Statement<?> statement) {
-        if (!CqlTokens.readFirstToken(statement).equalsIgnoreCase("TRUNCATE")) {
+    /** Returns the qualified name of the table, or the name of the keyspace, from which {@code statement} may remove data. */
+    Optional<String> findRemovalTarget(Statement<?> statement) {
+        ParsedWrite removal = new WriteParser(CqlTokens.getQuery(statement)).parseRemoval();
+        if (removal == null) {
             return Optional.empty();
         }
-        ParsedWrite write =
-                new WriteParser(CqlTokens.getQuery(statement)).parseWrites().get(0);
-        return Optional.ofNullable(write.keyspace)
-                .or(() -> Optional.ofNullable(statement.getKeyspace()))
-                .or(session::getKeyspace)
-                .map(keyspace -> keyspace.asInternal() + "." + write.table.asInternal());
+        String table = removal.table.asInternal();
+        return findKeyspace(removal, statement)
+                .map(keyspace -> keyspace.asInternal() + (table.isEmpty() ? "" : "." + table));
+    }
+
+    /** Returns whether {@code statement} may write to {@code target}, which is a result of {@link #findRemovalTarget}. */
+    boolean mayWriteTo(Statement<?> statement, String target) {
+        if (statement instanceof BatchStatement) {
+            return StreamSupport.stream(((BatchStatement) statement).spliterator(), false)
+                    .anyMatch(child -> mayWriteTo(child, target));
+        }
+        int dotIndex = target.indexOf('.');
+        String keyspace = dotIndex < 0 ? target : target.substring(0, dotIndex);
+        return new WriteParser(CqlTokens.getQuery(statement))
+                .parseWrites().stream()
+                        .filter(write ->
+                                dotIndex < 0 || write.table.asInternal().equals(target.substring(dotIndex + 1)))
+                        // The keyspace of an unqualified name can be that of a batch, or an earlier one of the session.
+                        .anyMatch(write -> findStatedKeyspace(write, statement)
+                                .map(name -> name.asInternal().equals(keyspace))
+                                .orElse(true));
     }
 
     private void addStatement(Statement<?> statement, WriteScope scope) {
@@ -175,19 +192,30 @@ final class ScopeResolver {
     }
 
     private Optional<TableMetadata> findTable(ParsedWrite write, Statement<?> statement) {
+        // The session's keyspace may have changed since the statement was prepared.
+        return (statement instanceof BoundStatement
+                        ? findStatedKeyspace(write, statement)
+                        : findKeyspace(write, statement))
+                .flatMap(name -> session.getMetadata().getKeyspace(name))
+                .flatMap(metadata -> metadata.getTable(write.table));
+    }
+
+    private Optional<CqlIdentifier> findKeyspace(ParsedWrite write, Statement<?> statement) {
+        return findStatedKeyspace(write, statement).or(session::getKeyspace);
+    }
+
+    /** Returns the keyspace if the statement itself determines it. */
+    private static Optional<CqlIdentifier> findStatedKeyspace(ParsedWrite write, Statement<?> statement) {
         CqlIdentifier keyspace = write.keyspace;
         if (keyspace == null && statement instanceof BoundStatement) {
-            // The session's keyspace may have changed since the statement was prepared.
             for (ColumnDefinition variable :
                     ((BoundStatement) statement).getPreparedStatement().getVariableDefinitions()) {
                 keyspace = variable.getTable().equals(write.table) ? variable.getKeyspace() : keyspace;
             }
         } else if (keyspace == null) {
-            keyspace = statement.getKeyspace() == null ? session.getKeyspace().orElse(null) : statement.getKeyspace();
+            keyspace = statement.getKeyspace();
         }
-        return Optional.ofNullable(keyspace)
-                .flatMap(name -> session.getMetadata().getKeyspace(name))
-                .flatMap(metadata -> metadata.getTable(write.table));
+        return Optional.ofNullable(keyspace);
     }
 
     /** Returns null if the value is unknown. */

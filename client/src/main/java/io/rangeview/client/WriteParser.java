@@ -5,6 +5,7 @@ import io.rangeview.client.ParsedWrite.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the writes in the text of a statement or batch. It reads only tables and keys, and validates nothing: whatever it
@@ -62,6 +63,29 @@ final class WriteParser {
             }
         }
         return writes;
+    }
+
+    /**
+     * Returns the table from which the statement may remove rows or columns, or null. The result of {@code DROP KEYSPACE} has an
+     * empty table name.
+     */
+    @Nullable
+    ParsedWrite parseRemoval() {
+        if (isAt("TRUNCATE")) {
+            return parseWrites().get(0);
+        }
+        boolean isDrop = skipToken("DROP");
+        if (!isDrop && !skipToken("ALTER")) {
+            return null;
+        }
+        boolean isKeyspace = isDrop && (skipToken("KEYSPACE") || skipToken("SCHEMA"));
+        if (!isKeyspace && !skipToken("TABLE") && !skipToken("COLUMNFAMILY")) {
+            return null;
+        }
+        if (skipToken("IF")) {
+            skipToken("EXISTS");
+        }
+        return isKeyspace ? new ParsedWrite(parseName(), CqlIdentifier.fromInternal("")) : parseTableName();
     }
 
     private ParsedWrite parseInsert() {

@@ -23,10 +23,6 @@ final class WriteScope {
         return this;
     }
 
-    boolean containsTable(String table) {
-        return partitionsByTable.containsKey(table) || wholeTables.contains(table);
-    }
-
     /** Returns true for a statement that writes no rows, such as {@code ALTER TABLE} or {@code USE}. */
     boolean isEmpty() {
         return partitionsByTable.isEmpty() && wholeTables.isEmpty();

@@ -13,6 +13,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WriteParserTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            TRUNCATE TABLE k.t                | k.t
+            drop table if exists "K".t        | K.t
+            DROP COLUMNFAMILY t               | null.t
+            ALTER TABLE k.t DROP v            | k.t
+            DROP KEYSPACE IF EXISTS k         | k.
+            DROP INDEX k.i                    |
+            ALTER KEYSPACE k WITH comment = 1 |
+            DELETE FROM k.t WHERE id = 1      |
+            """)
+    void findsTheTargetOfARemoval(String query, String expected) {
+        ParsedWrite removal = new WriteParser(query).parseRemoval();
+
+        assertThat(removal == null ? null : removal.keyspace + "." + removal.table)
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             insert into K.T (a, "B""c", d) values (-1, 'it''s, )', ?) using ttl 5 | k.t{B"c='it''s, )', a=-1, d=?0}
             INSERT INTO t (m, id) VALUES ({'a':true, :k : ?, 'b': :v}, :id)      | t{id=?3:id, m=*}
             INSERT INTO t (id, v) VALUES (123e4567-e89b-12d3-a456-426614174000, now()) | t{id=123e4567-e89b-12d3-a456-426614174000, v=*}

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * rangeview-order        generator id:8  [timestamp:8  elapsed microseconds:8]
  * rangeview-sequential   empty
  * rangeview-sequence     session id:8  number:8
- * rangeview-fence        keyspace.table, in UTF-8 and separated by commas
+ * rangeview-fence        keyspace.table or keyspace, in UTF-8 and separated by commas
  * </pre>
  *
  * @param generatorId identifies the writer, instead of {@code CLIENT_ID}

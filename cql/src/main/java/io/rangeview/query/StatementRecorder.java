@@ -84,7 +84,7 @@ record StatementRecorder(Database database, RandomGenerator random) {
                         table.keyspace() + "." + table.table().name());
             case SchemaStatement.TypeStatement type ->
                 "type " + type.keyspace() + "." + type.type().name();
-            case SchemaStatement keyspace -> "keyspace " + keyspace.keyspace();
+            case SchemaStatement keyspace -> TruncationFence.describeKeyspace(keyspace.keyspace());
             case RoleStatement.CreateRole create -> "role " + create.roleName();
             case RoleStatement.AlterRole alter -> "role " + alter.roleName();
             case RoleStatement.DropRole drop -> "role " + drop.roleName();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspectedPauseMicros how far the driver timestamp is ahead of this node's time while no peer confirms that time, or 0
  * @param attempt null without a driver timestamp
  * @param earlierSchema for a confirmed attempt, the schema at its challenge. Otherwise one from a few seconds before its arrival
- * @param fencedTableNames the qualified names of tables for which an earlier {@code TRUNCATE} of its ordered session has an unknown outcome
+ * @param fencedTableNames the qualified names of tables, and the names of keyspaces, for which an earlier schema statement of its ordered session has an unknown outcome
  */
 public record RequestOrigin(
         IssueTime issueTime,

@@ -12,8 +12,9 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps a {@code TRUNCATE} that an ordered session no longer awaits from following the session's next write. That write first records a
- * later statement of its client on the table, which changes nothing. The metadata group has then committed the truncation, or refuses it.
+ * Keeps a {@code TRUNCATE}, {@code DROP} or {@code ALTER TABLE} that an ordered session no longer awaits from following the session's next write.
+ * That write first records a later statement of its client on the table or keyspace, which changes nothing. The metadata group has then
+ * committed the earlier statement, or refuses it.
  */
 public final class TruncationFence {
     private TruncationFence() {}
@@ -27,7 +28,11 @@ public final class TruncationFence {
         return "table " + qualifiedName;
     }
 
-    /** Fails with a stale schema if one of {@code tableIds}, which the write was planned with, is gone by then. */
+    public static String describeKeyspace(String name) {
+        return "keyspace " + name;
+    }
+
+    /** Fails with a stale schema if one of {@code tableIds}, which the write was planned with, has changed by then. */
     static CompletableFuture<Void> commitFences(Execution execution, Attempt attempt, Collection<Integer> tableIds) {
         long nowMicros = execution.database().findClusterTimeMicros().orElse(Long.MAX_VALUE);
         SessionSequence sequence = attempt.sequence();
@@ -38,7 +43,7 @@ public final class TruncationFence {
                 .map(name -> new StatementAttempt(
                         0,
                         execution.client().writerId(),
-                        hashObjectName(describeTable(name)),
+                        hashObjectName(name.contains(".") ? describeTable(name) : describeKeyspace(name)),
                         timestampMicros,
                         false,
                         execution.client().origin().connectionMicros(),
@@ -50,7 +55,7 @@ public final class TruncationFence {
         return CompletableFuture.allOf(fences)
                 .thenCompose(_ -> execution.database().refreshMetadata())
                 .thenAccept(metadata -> tableIds.forEach(tableId -> {
-                    if (metadata.schema().findTable(tableId) == null) {
+                    if (metadata.schema().isPlanStale(tableId, execution.schemaVersion())) {
                         throw RequestException.createStaleSchema(tableId);
                     }
                 }));
