@@ -16,6 +16,7 @@ import io.rangeview.view.subscriber.SegmentCounts;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeFailures empty unless this node is the metadata leader
  * @param isDiskStalled the result of its {@code DiskStallDetector}s
  * @param retainedBytesByTableId the disk space of dropped and truncated tables
+ * @param unreachableNodeIds the members that it has no connection to, whether or not they are up. Release 0.4.0 lists none
  */
 public record NodeStatus(
         long nodeId,
@@ -48,7 +50,12 @@ public record NodeStatus(
         ProcessState process,
         List<NodeFailure> nodeFailures,
         boolean isDiskStalled,
-        Map<Integer, Long> retainedBytesByTableId) {
+        Map<Integer, Long> retainedBytesByTableId,
+        List<Long> unreachableNodeIds) {
+
+    public NodeStatus {
+        unreachableNodeIds = Objects.requireNonNullElse(unreachableNodeIds, List.of());
+    }
 
     /**
      * What the process around the node knows.
@@ -152,7 +159,7 @@ public record NodeStatus(
      * This node's replicas of one view.
      *
      * @param readableRanges the view ranges that are complete and fresh
-     * @param oldestProofAgeMillis an upper bound of the lag of the complete ranges; 0 if there are none
+     * @param oldestProofAgeMillis an upper bound of the lag of the complete ranges, counted from the node's start at most; 0 if there are none
      * @param taskCount the number of base ranges
      * @param finishedTaskCount base ranges whose segments are all complete and flushed
      * @param omittedRows the primary keys of base rows whose view key is too long, in this node's base replicas
@@ -175,6 +182,11 @@ public record NodeStatus(
                 .filter(view -> view.viewId() == viewId)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Both nodes must agree, so that a short stall of one is no broken link. */
+    public boolean hasBrokenLinkTo(NodeStatus other) {
+        return unreachableNodeIds.contains(other.nodeId) && other.unreachableNodeIds.contains(nodeId);
     }
 
     public long getCounter(Counters.Counter counter) {
@@ -208,7 +220,8 @@ public record NodeStatus(
                 newProcess,
                 nodeFailures,
                 isDiskStalled,
-                retainedBytesByTableId);
+                retainedBytesByTableId,
+                unreachableNodeIds);
     }
 
     /** Returns the number of such errors that this node has sent to clients. */
@@ -237,6 +250,7 @@ public record NodeStatus(
                 process,
                 nodeFailures,
                 isDiskStalled,
-                retainedBytesByTableId);
+                retainedBytesByTableId,
+                unreachableNodeIds);
     }
 }

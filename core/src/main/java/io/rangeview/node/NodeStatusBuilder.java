@@ -44,7 +44,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
             Map<Integer, ShardView> viewsById,
             Map<Access, LatencyHistogram> latencies,
             PartitionReport partitions,
-            boolean isDiskStalled) {}
+            boolean isDiskStalled,
+            List<Long> unreachableNodeIds) {}
 
     /** One shard's part of a view's status. */
     record ShardView(
@@ -86,7 +87,14 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 viewsById,
                 statistics.getLatencies(),
                 describePartitions(shard),
-                shard.getRaftHost().getStallDetector().isStalled());
+                shard.getRaftHost().getStallDetector().isStalled(),
+                metadata.members().stream()
+                        .map(Member::getId)
+                        .filter(nodeId -> !environment
+                                .transports()
+                                .get(shard.getRuntime().shardIndex())
+                                .isReachable(nodeId))
+                        .toList());
     }
 
     /** The result has no free disk space, because measuring that blocks. */
@@ -129,7 +137,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 NodeStatus.ProcessState.UNKNOWN,
                 nodeFailures,
                 shardStatuses.stream().anyMatch(ShardStatus::isDiskStalled),
-                retainedBytesByTableId);
+                retainedBytesByTableId,
+                shardStatuses.getFirst().unreachableNodeIds());
     }
 
     private NodeStatus.ClockState describeClock() {
@@ -227,7 +236,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
         Clock clock = getRuntime().clock();
         List<Integer> readableRanges = new ArrayList<>();
         int heldRangeCount = 0;
-        long oldestAgeNanos = 0;
+        long oldestAgeNanos = TimeUnit.MICROSECONDS.toNanos(
+                gate.computeUnprovenMicros(view.id(), getRuntime().clusterClock()));
         for (int range = 0; range < metadata.ranges().size(); range++) {
             if (metadata.ranges().get(range).areViewsHeldBy(getRuntime().nodeId())) {
                 GateStatus status = gate.getStatus(view.id(), range);

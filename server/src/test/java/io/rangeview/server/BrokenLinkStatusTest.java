@@ -3,7 +3,6 @@ package io.rangeview.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.admin.BlockedPeers;
-import io.rangeview.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ final class BrokenLinkStatusTest {
 
     /** An election can lower the count for a moment, so the test takes many samples. */
     @Test
-    @ExpectedFailure(message = "[tolerated failures]")
     void statusToleratesNoFailure(@TempDir Path root) throws InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 3, Map.of("fault_injection", true))) {
             List<String> addresses = List.of(cluster.getAddress(3));
@@ -31,6 +29,10 @@ final class BrokenLinkStatusTest {
                         .as("tolerated failures")
                         .isZero();
             }
+            assertThat(cluster.getClient(1).getStatus().problems())
+                    .anyMatch(problem -> problem.contains("no connection to each other")
+                            && problem.contains(cluster.getAddress(2))
+                            && problem.contains(cluster.getAddress(3)));
         }
     }
 }

@@ -44,6 +44,14 @@ public record GateState(BitSet heldRanges, GateStatus common, Map<Integer, GateS
                                         != earlier.getStatus(range).condition());
     }
 
+    /** Returns whether a complete view range waits for a proof or a catch-up. */
+    boolean hasUnprovenRange() {
+        return !isFullyReady(heldRanges)
+                && heldRanges.stream()
+                        .mapToObj(this::getStatus)
+                        .anyMatch(status -> status.isComplete() && !status.isReady());
+    }
+
     private boolean isFullyReady(BitSet ranges) {
         return common.isReady() && exceptions.isEmpty() && heldRanges.equals(ranges);
     }

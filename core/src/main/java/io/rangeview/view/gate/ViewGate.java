@@ -6,11 +6,13 @@ import io.rangeview.view.paging.MoveHistory;
 import io.rangeview.view.paging.ReclaimableSnapshots;
 import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.segment.ViewGenerations;
+import io.rangeview.view.stream.ProbeStamp;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -32,9 +34,14 @@ public final class ViewGate {
     /** By view and view range, the close count with which its latest build or removal started. */
     private final Map<Integer, Map<Integer, Long>> buildCloseCountsByViewId = new ConcurrentHashMap<>();
 
+    /** The monotonic time of the last proof of each shard that now lacks one, or of the first such state. */
+    private final Map<ViewShard, Long> unprovenSinceMicros = new ConcurrentHashMap<>();
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final MoveHistory moveHistory = new MoveHistory();
     private final ReclaimableSnapshots reclaimableSnapshots = new ReclaimableSnapshots();
+
+    private record ViewShard(int viewId, int shardIndex) {}
 
     public ViewGate(int shardCount) {
         this.shardCount = shardCount;
@@ -60,6 +67,11 @@ public final class ViewGate {
         boolean closesRange = nextState.closesAnyRangeOf(state);
         int[] discardedRanges = nextState.findDiscardedRanges(state).toArray();
         if (closesRange) {
+            ProbeStamp lastProof = sampleStatus(viewId, shardIndex).oldestProof();
+            if (lastProof != null && nextState.hasUnprovenRange()) {
+                unprovenSinceMicros.putIfAbsent(
+                        new ViewShard(viewId, shardIndex), TimeUnit.NANOSECONDS.toMicros(lastProof.monotonicNanos()));
+            }
             setState(viewId, shardIndex, state.intersect(nextState));
         } else if (discardedRanges.length == 0) {
             return;
@@ -95,6 +107,26 @@ public final class ViewGate {
                             && !state.getStatus(range).isReady())
                     .forEach(range -> moveHistory.startRange(viewId, range, clock.getMonotonicMicros()));
         }
+    }
+
+    /** Starts or ends the time that {@link #computeUnprovenMicros} measures. Call it before {@link #publishState}. */
+    public void trackUnprovenRanges(int viewId, int shardIndex, GateState nextState, ClusterClock clock) {
+        ViewShard key = new ViewShard(viewId, shardIndex);
+        if (!nextState.hasUnprovenRange()) {
+            unprovenSinceMicros.remove(key);
+        } else {
+            unprovenSinceMicros.putIfAbsent(key, clock.getMonotonicMicros());
+        }
+    }
+
+    /** Returns for how long some complete range of the view has had no proof, or 0. */
+    public long computeUnprovenMicros(int viewId, ClusterClock clock) {
+        long nowMicros = clock.getMonotonicMicros();
+        return IntStream.range(0, shardCount)
+                .mapToLong(shardIndex ->
+                        nowMicros - unprovenSinceMicros.getOrDefault(new ViewShard(viewId, shardIndex), nowMicros))
+                .max()
+                .orElse(0);
     }
 
     /** Publishes a prepared state once the store holds it. */

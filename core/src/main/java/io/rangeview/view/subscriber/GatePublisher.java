@@ -100,6 +100,7 @@ final class GatePublisher {
     void publishStates(Map<Integer, GateState> states, ClusterClock clock) {
         states.forEach((viewId, state) -> {
             gate.startMoveHistories(viewId, shardIndex, state, clock);
+            gate.trackUnprovenRanges(viewId, shardIndex, state, clock);
             gate.publishState(viewId, shardIndex, state);
         });
     }

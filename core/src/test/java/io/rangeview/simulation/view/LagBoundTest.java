@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +17,6 @@ final class LagBoundTest {
     private final Machine survivor = cluster.getMachine(0);
 
     @Test
-    @ExpectedFailure(message = "[lag bound after the restart]")
     void growsAgainAfterARestart() {
         cluster.createView(DRIVER_VIEW);
         cluster.writeRows(survivor, 4, 1, 10);

@@ -6,17 +6,23 @@ import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.RangeMigration;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds what an operator should know about a cluster even though it is healthy. Each hint is one sentence. */
@@ -38,6 +44,16 @@ public final class ClusterHints {
         findRangeCountHint(metadata.identity().rangeCount(), metadata.countActiveMembers(), metadata.replicaLayout())
                 .ifPresent(hints::add);
         hints.addAll(SiteStatus.listHints(metadata));
+        hints.addAll(listRackHints(metadata));
+        for (Table view : metadata.schema().getViews()) {
+            if (statuses.values().stream()
+                    .flatMap(status -> Stream.ofNullable(status.findView(view.id())))
+                    .anyMatch(report -> !report.omittedRows().isEmpty())) {
+                hints.add(
+                        "view " + view.getQualifiedName()
+                                + " refuses the reads that reach a row whose view key is too long; shorten or delete the rows that status names");
+            }
+        }
         BackupStatus backup = BackupStatus.fromMetadata(metadata, now.toEpochMilli());
         findFailedBackupHint(backup.failures()).ifPresent(hints::add);
         Optional.ofNullable(backup.archive()).ifPresent(archive -> hints.addAll(listArchiveHints(archive, now)));
@@ -92,6 +108,34 @@ public final class ClusterHints {
             hints.add("the certificate is valid only until " + expiry);
         }
         return hints;
+    }
+
+    /** With fewer than three racks, no placement can avoid such a majority. */
+    private static List<String> listRackHints(ClusterMetadata metadata) {
+        Map<Long, String> racksByNodeId = metadata.members().stream()
+                .collect(Collectors.toMap(
+                        Member::getId,
+                        member -> member.info().rack() + " of site "
+                                + member.info().site()));
+        if (Set.copyOf(racksByNodeId.values()).size() < ReplicaLayout.VIEW_SLOT_COUNT) {
+            return List.of();
+        }
+        Map<String, Integer> rangeCountsByRack = new TreeMap<>();
+        for (RangePlacement placement : metadata.ranges()) {
+            List<String> racks = placement.getVoters().stream()
+                    .flatMap(nodeId -> Stream.ofNullable(racksByNodeId.get(nodeId)))
+                    .toList();
+            racks.stream()
+                    .distinct()
+                    .filter(rack -> 2 * Collections.frequency(racks, rack)
+                            > placement.getVoters().size())
+                    .forEach(rack -> rangeCountsByRack.merge(rack, 1, Integer::sum));
+        }
+        return rangeCountsByRack.entrySet().stream()
+                .map(entry -> "the loss of rack " + entry.getKey()
+                        + " is not tolerated, because it has the majority of " + entry.getValue()
+                        + " ranges; unless replicas are still moving, add nodes to the other racks")
+                .toList();
     }
 
     private static Optional<String> findFailedBackupHint(List<BackupStatus.Failure> failures) {

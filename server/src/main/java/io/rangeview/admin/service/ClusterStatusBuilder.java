@@ -41,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Compares what the metadata assigns with what the nodes report. Only a report counts as evidence: a replica that a
@@ -108,6 +109,7 @@ final class ClusterStatusBuilder {
                         node -> problems.add(
                                 "node " + node.address()
                                         + " is up, but has no connection to the node that reports this, or is replaying its log; if that lasts over 30 s, repair that link"));
+        checkLinks(isReachable);
         nodes.stream()
                 .filter(node -> isWarmingUp.test(node.id()))
                 .forEach(node -> problems.add("node " + node.address()
@@ -350,6 +352,21 @@ final class ClusterStatusBuilder {
         } else if (status != null && status.process().disk().bulkBytes() <= 0) {
             problems.add("node " + node.address() + " copies no range and builds no view, because its disk has only "
                     + (node.freeDiskBytes() >> 20) + " MiB free");
+        }
+    }
+
+    /** Omits the nodes that this one does not reach, which have a problem of their own. */
+    private void checkLinks(LongPredicate isReachable) {
+        List<String> links = new ArrayList<>();
+        statuses.forEach((nodeId, status) -> status.unreachableNodeIds().stream()
+                .filter(peerId -> nodeId < peerId && isReachable.test(nodeId) && isReachable.test(peerId))
+                .flatMap(peerId -> Stream.ofNullable(statuses.get(peerId)))
+                .filter(status::hasBrokenLinkTo)
+                .forEach(peer -> links.add(getAddress(nodeId) + " and " + getAddress(peer.nodeId()))));
+        if (!links.isEmpty()) {
+            problems.add("nodes " + links.getFirst() + " are up, but have no connection to each other"
+                    + (links.size() == 1 ? "" : ", like " + (links.size() - 1) + " more pairs")
+                    + "; if that lasts over 30 s, repair the network");
         }
     }
 

@@ -1,11 +1,15 @@
 package io.rangeview.admin.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.space.DiskLevel;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +34,8 @@ final class FailureTolerance {
         int toleratedCount = IntStream.range(0, metadata.ranges().size())
                 .map(range -> {
                     List<Long> voterIds = metadata.ranges().get(range).getVoters();
-                    return countNodes(voterIds, range, countedRanges) - (voterIds.size() / 2 + 1);
+                    return countConnectedNodes(listNodes(voterIds, range, countedRanges), statuses)
+                            - (voterIds.size() / 2 + 1);
                 })
                 .min()
                 .orElse(0);
@@ -38,7 +43,10 @@ final class FailureTolerance {
             Map<Long, BitSet> readableRanges = findReadableRanges(statuses, view.id());
             for (int range = 0; range < metadata.ranges().size(); range++) {
                 toleratedCount = Math.min(
-                        toleratedCount, countNodes(metadata.getViewReplicas(range), range, readableRanges) - 1);
+                        toleratedCount,
+                        listNodes(metadata.getViewReplicas(range), range, readableRanges)
+                                        .size()
+                                - 1);
             }
         }
         return toleratedCount;
@@ -79,10 +87,27 @@ final class FailureTolerance {
         return rangesByNodeId;
     }
 
-    private static int countNodes(List<Long> nodeIds, int range, Map<Long, BitSet> rangesByNodeId) {
-        return (int) nodeIds.stream()
-                .map(rangesByNodeId::get)
-                .filter(ranges -> ranges != null && ranges.get(range))
-                .count();
+    private static List<Long> listNodes(List<Long> nodeIds, int range, Map<Long, BitSet> rangesByNodeId) {
+        return nodeIds.stream()
+                .filter(nodeId ->
+                        rangesByNodeId.getOrDefault(nodeId, new BitSet()).get(range))
+                .toList();
+    }
+
+    /** Counts nodes among {@code nodeIds} that all reach each other, so that any majority of them can elect a leader. */
+    private static int countConnectedNodes(List<Long> nodeIds, Map<Long, NodeStatus> statuses) {
+        List<NodeStatus> nodes = nodeIds.stream()
+                .map(nodeId -> requireNonNull(statuses.get(nodeId)))
+                .toList();
+        List<NodeStatus> connectedNodes = new ArrayList<>();
+        nodes.stream()
+                .sorted(Comparator.comparingLong(
+                        node -> nodes.stream().filter(node::hasBrokenLinkTo).count()))
+                .forEachOrdered(node -> {
+                    if (connectedNodes.stream().noneMatch(node::hasBrokenLinkTo)) {
+                        connectedNodes.add(node);
+                    }
+                });
+        return connectedNodes.size();
     }
 }

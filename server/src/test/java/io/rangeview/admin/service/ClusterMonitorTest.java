@@ -257,6 +257,7 @@ class ClusterMonitorTest {
                         NodeStatus.ProcessState.UNKNOWN,
                         List.of(),
                         false,
-                        Map.of()));
+                        Map.of(),
+                        List.of()));
     }
 }

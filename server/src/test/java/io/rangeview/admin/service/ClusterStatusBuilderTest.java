@@ -408,6 +408,7 @@ class ClusterStatusBuilderTest {
                         NodeStatus.ProcessState.UNKNOWN,
                         List.of(),
                         isDiskStalled,
-                        Map.of()));
+                        Map.of(),
+                        List.of()));
     }
 }

@@ -8,7 +8,6 @@ import io.rangeview.cluster.MemberState;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.storage.space.DiskLevel;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,6 @@ final class FailureToleranceTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[hints and problems]")
     void namesARackThatHoldsAMajorityOfFiveVoters() {
         for (long nodeId = 4; nodeId <= 5; nodeId++) {
             String address = "127.0.0." + nodeId;

@@ -157,7 +157,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 NodeStatus.ProcessState.UNKNOWN,
                 List.of(),
                 false,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     @Override

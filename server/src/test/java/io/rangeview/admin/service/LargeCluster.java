@@ -195,6 +195,7 @@ final class LargeCluster {
                         .withMigration(nodeId == 1 ? new RangeMigration(true, 3, 38) : null),
                 nodeId == 1 ? List.of(new NodeFailure(DOWN_NODE_ID, 60_000, 240_000L)) : List.of(),
                 false,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 }

@@ -6,7 +6,6 @@ import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +27,6 @@ final class OmittedRowStatusTest {
 
     /** The status page shows an outage, and takes its cause from the problems and hints. */
     @Test
-    @ExpectedFailure(message = "[problems and hints]")
     void problemNamesTheViewThatRefusesReadsForAnOversizedKey() {
         FakeNode node = new FakeNode();
         node.reportOmittedRow("id = 7");
