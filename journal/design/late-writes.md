@@ -7,15 +7,15 @@ Testers showed 19 scripts in which a late write gave a wrong answer, most with e
 
 `SerialOrderSearch` looks for an order of whole writes that explains the stored rows and the results of conditions, and keeps real time and each client's order on shared rows. `Invalid` excludes all attempts of a write.
 `PipelinedHistoryTest` feeds it short histories on the real range and transaction code, with duplicates, skewed and changing clocks, evictions and stalled coordinators. It still shows that feature version 6 fails.
-The workload `pipelines` of the cluster simulation adds elections and restarts. Neither has lists or reads between the writes.
+It also has list appends, and reads between the writes, except while a write may be late. The workload `pipelines` of the cluster simulation adds elections and restarts, but has neither.
 
 ## The rules
 
 1. **A late write to one partition goes just before its first overtake, by log index** (`LateWrite`). It is refused if a condition or `USING TIMESTAMP` has used its cells since, or if both a foreign write and an earlier one of its client have followed.
-2. **A batch takes effect at its rank, and never overrides its client** (`PartVoter`, `OrderVotes`). A late one commits only if every foreign write that it follows is older than its issue by 2 s, the tolerance of clocks. If that fails, it omits the parts that its client has overwritten.
+2. **A batch takes effect at its rank, and never overrides its client** (`PartVoter`, `OrderVotes`). A late one commits only if every foreign write that it follows is older than its issue: by 2 s, the tolerance of clocks, or [as all nodes confirm](#asking-all-nodes). If that fails, it omits the parts that its client has overwritten.
 3. **A batch inherits the foreign writes of its client's earlier batches on its rows,** and waits for the undecided ones.
 4. **Unknown is never timely.** A write with an evicted overtake has rule 2, with the stamps and per-partition bounds in place of the records. So has a write of several rows that precedes a batch.
-5. **The jar's attempts are decided once,** refusals included (`DecidedAttempts`).
+5. **The jar's attempts are decided once,** refusals included, as are the Node driver's refusals (`DecidedAttempts`).
 6. **An ordered session has sequence numbers,** and fences a `TRUNCATE` that timed out.
 
 ## Why the issue, and not the overtake
@@ -25,7 +25,36 @@ Z is applied, then a foreign write G, then L and Y, and last W, which replaces G
 Only W's own issue bounds all that it must precede. No node sees a delay on the network, so the only lower bound of that time is the client's timestamp less the tolerance.
 
 With that bound, ages add nothing. Absolute times also need no rule for a change of leader, and do not creep forward as ages do, by a round trip with each inheritance.
-The price is a refusal after a foreign write that was acknowledged up to 2 s earlier.
+The price was a refusal after a foreign write that was acknowledged up to 2 s earlier.
+
+## Asking all nodes
+
+A cycle needs a foreign write that follows some later write Z of the client. Nothing follows Z before Z has reached a node. So the bound need not be W's issue: the first arrival of any write of its client with at least its timestamp will do, and the nodes know that.
+
+Each node keeps, for each writer, the greatest lead of a timestamp over its monotonic clock (`ArrivalLog`). A coordinator that would refuse a write, or make it wait, asks all members for that lead and their cluster time (`ArrivalSurveyor`).
+The bound is the lowest time, less 9/7 of the round trip and of the arrival's age, so it holds for any offset of the client's clock and the tolerated drift of the nodes'. If a node is silent, unsynchronized or just restarted, the 2 s remain.
+A range cannot ask during apply, so it returns a write to one partition to its coordinator, which sends it again with the bound.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller tolerance | Wrong for a client whose clock leads by more, on a connection that hides as much delay. `LateBatchTest` has that case |
+| A request that can only follow a response, as on a reused stream id | Drivers take the timestamp before the stream id, so the best sample would be the one that waited longest in the client |
+| A challenge, for a round trip | Python and Node resend the old timestamp, and Java's new one reorders the write |
+| The jar declares the last cluster time that it has seen | Sound, but no help for the stock drivers |
+| Ask just before the refusal | Left 20% of the back-to-back turns refused, because 2/7 of the batch's own latency is lost |
+| Ask with the first contended vote, and keep the last 16 answers | Chosen: 9% |
+
+The stock Java driver ran on three nodes that shared four cores with it. Three sessions took turns on four rows, with eight pipelined writes in each turn. Each figure is one run of 5 to 8 s.
+
+| Workload | Failed before | After |
+| --- | --- | --- |
+| Turns of batches, with a pause of 0; 20; 200 ms | 30%; 35%; 28% | 9%; 0; 0 |
+| The same with half single writes | 25%; 26%; 21% | 7%; 0; 0 |
+| 3 sessions at once, 2 of 8 rows; of 100 | 11%; 2.3% | 11%; 1.2% |
+| 300 threads on 2 of 8 rows, while other sessions contend for other rows | 769 of 1,504 timed out | 0 of 4,399 |
+| The same, 100 ms after another client has written the rows | 308 of 1,745 | 0 of 3,295 |
+
+Without a pause, the other session's last write is within a round trip of the issue on these saturated cores.
 
 ## Closing the chain
 
@@ -41,8 +70,8 @@ A timely batch behind an undecided one of its client cannot know what that one f
 A batch does not wait for one with the same rows, because it finds the same writes itself. Nor does it wait for one that has stored what its other parts follow, which a batch does once only one part waits. So a hot row forms no chain.
 
 **That alone collapsed.** A tester ran 300 threads of one session on 2 of 8 rows, and 62% of the batches timed out. So each rank reservation now reports the last foreign write that its batch has met, and returns the
-highest report of all lower ranks. If that is older than its issue, a batch has nothing to inherit and does not wait; none of 3,626 then failed. The value is one for the cluster, because a batch that arrives later and
-ranks lower must report for another client. While any contended batch meets a recent foreign write, the chain therefore returns.
+highest report of all lower ranks. If that is older than its issue, a batch has nothing to inherit and does not wait; none of 3,626 then failed. A batch that arrives later and
+ranks lower must report for another client, so the value was at first one for the cluster, and any client's conflict brought the chain back. Each prepare now names the writers whose intents it meets, and the ranges keep 1,024 values (`WriterTimes`).
 
 **The first version deadlocked.** A transaction that met nothing at its prepares saw later arrivals below its confirmed rank, and waited for them while they awaited its optimism. They rank above it in the end, so it now ignores those votes.
 
@@ -73,14 +102,13 @@ Against 0.4.0, build 9d1a1cc3 ran three alternating times on six nodes with 12 c
 The main job in memory at 40,000 writes/s had a write p99 of 12.2, 17.4 and 11.8 ms, against 17.3, 13.8 and 14.4, and took 201 to 212 µs of CPU time for a write, against 202 to 219.
 In a step of 5 s at 25,000 writes/s, it took 12% more.
 
-## Open
+## What remains
 
-- A conditional write can follow its client's later conditional one. Only a later plain write refuses it, because threads that test a row by setting a column to its own value would otherwise fail. The prototype that refused both cost 71 of 1,500 writes.
-- A late batch is refused although the foreign write to its cells was acknowledged before its issue. Counting whole rows had refused 4 to 9% where two sessions wrote different columns, and cells refuse none of those. No node knows the issue time more exactly.
-- A conditional write of the Python driver can follow its client's later plain write. Its writer is its address, so refusing that made 47 of 304 awaited conditional writes of four processes `Invalid`.
-- A range delete shares a row with every write of its partition, so it overtakes writes to other rows. A stream then shows such a write without the cells that it has lost.
+- A late batch is refused for a foreign write within about a round trip before its issue, or within the difference of the nodes' cluster times. No time says whose clock it is from.
+- Hundreds of one session's batches still wait for each other while another client writes their cells.
+- A conditional write of a stock driver can follow its client's later conditional one, and with Python a plain one.
+- A range delete shares a row with every write of its partition, so it overtakes writes to other rows.
 - A read between an overtake and its late write misses that write.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
 - Without the jar, a write with an evicted overtake is still placed by times, and challenged.
-- `Invalid` is not recorded for the Node driver's speculative executions.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.

@@ -15,3 +15,6 @@ or a challenge once the record is evicted or if the driver declares nothing. An 
 **Tests.** The `duplicateOf...` cases of `LateWriteTest`; `PipelinedHistoryTest`.
 
 **Cost.** One more round trip before the jar's batch gets `Invalid`. [The design](../../design/late-writes.md) has the rules, the rejected ones and the costs.
+
+**The Node driver** gives its speculative executions one timestamp without declaring it, so a second one could be applied after the first was `Invalid`. Its refusals are now recorded too. An equal timestamp then gets a challenge, and no final timeout,
+because an application may repeat a write with its own timestamp. `LateWriteTest.speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsIt` and `speculativeExecutionOfARefusedWriteIsNotApplied` show it. A refused batch takes one more entry.

@@ -32,3 +32,11 @@ Checking all rows before the first step was not built, because it makes one entr
 ## Cost
 
 A large delete can now be `Invalid`, as a small one always could. A stored pending delete has 13 more bytes; old ones keep the old rule.
+
+## A batch that was under 2 s late
+
+The known issues kept a row for late deletes without a reproduction. `LateDeleteTest` now tries 72 combinations of the delay, what the coordinator knows of it, batches, eviction and another client's write. Four removed the newer row.
+All were logged batches that were a second late, where the range had evicted the later write and its row lay beyond the 512 that the batch's check reads. Only an old timestamp made the check distrust evicted writes.
+
+From feature version 7, such a batch is refused if the range has evicted a later write of its client, and one with a higher timestamp in that partition. Letting the later steps lose instead was rejected: they know the issue
+only within 2 s, so they would keep rows that an acknowledged delete must remove. The refusal also meets a client that writes alone, since no record says who wrote the evicted rows.

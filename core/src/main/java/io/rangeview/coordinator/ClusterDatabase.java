@@ -8,6 +8,7 @@ import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
@@ -28,6 +29,7 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.replica.PartSender;
+import io.rangeview.table.transaction.IssueBounds;
 import io.rangeview.table.transaction.TransactionCoordinator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -52,6 +54,7 @@ public final class ClusterDatabase implements Database {
     private final ClusterClock clock;
     private final EventLoop loop;
     private final WriteRouter writeRouter;
+    private final IssueBounds issueBounds;
     private final ReadRouter readRouter;
     private final TransactionCoordinator transactions;
     private final SchemaChanger schemaChanger;
@@ -61,7 +64,8 @@ public final class ClusterDatabase implements Database {
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
-    public ClusterDatabase(MetadataService metadataService, List<ShardCoordinator> coordinators) {
+    public ClusterDatabase(
+            MetadataService metadataService, List<ShardCoordinator> coordinators, ArrivalSurvey arrivalSurvey) {
         CoordinatorEnvironment firstShard = coordinators.getFirst().getEnvironment();
         this.nodeId = firstShard.runtime().nodeId();
         this.metadataService = metadataService;
@@ -71,6 +75,7 @@ public final class ClusterDatabase implements Database {
         this.clock = firstShard.runtime().clusterClock();
         this.loop = firstShard.runtime().loop();
         this.writeRouter = new WriteRouter(layout, this::getCoordinator, reachableNodeIds::contains);
+        this.issueBounds = new IssueBounds(arrivalSurvey);
         this.transactions = new TransactionCoordinator(
                 nodeId,
                 firstShard.runtime().incarnation(),
@@ -78,7 +83,8 @@ public final class ClusterDatabase implements Database {
                 loop,
                 () -> findClusterTimeMicros().orElse(0),
                 () -> metadataService.getMetadata().features().activeVersion(),
-                writeRouter);
+                writeRouter,
+                issueBounds);
         this.batchGate = new BatchGate(loop);
         this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());
         this.memory = firstShard.memory();
@@ -196,17 +202,17 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Void> write(PartitionWrite write) {
-        return writeRouter.write(write);
+        return issueBounds.submitWrite(write, writeRouter::write);
     }
 
     @Override
     public CompletableFuture<Void> checkWrite(PartitionWrite write) {
-        return writeRouter.checkWrite(write);
+        return issueBounds.submitWrite(write, writeRouter::checkWrite);
     }
 
     @Override
     public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
-        return writeRouter.writeIf(write);
+        return issueBounds.submitWrite(write, writeRouter::writeIf);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.rangeview.backup.task.TimedStorage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
+import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.migration.FormatUpgrader;
@@ -108,8 +109,9 @@ final class NodeAssembler implements ViewReplicaControl {
                     new StoredSchemas(environment.baseStore(), environment.raftLog()),
                     environment.metadataOptions().withDiskUsageSupplier(this::measureDiskUsage));
             metadataService.start();
-            new ClockSynchronizer(runtime, transport).start(metadataService);
-            addShard(runtime, transport, raftHost, metadataService);
+            ClockSynchronizer synchronizer = new ClockSynchronizer(runtime, transport);
+            synchronizer.start(metadataService);
+            addShard(runtime, transport, raftHost, metadataService, synchronizer.getArrivalSurvey());
         });
         return future;
     }
@@ -143,13 +145,14 @@ final class NodeAssembler implements ViewReplicaControl {
             ShardRuntime shardRuntime,
             Transport shardTransport,
             RaftHost raftHost,
-            ReplicatedMetadataService metadataService) {
+            ReplicatedMetadataService metadataService,
+            ArrivalSurvey arrivalSurvey) {
         metadataService.supplyDiskEvidence(shardRuntime, shardTransport, raftHost);
         Shard shard = new Shard(shardRuntime, shardTransport, raftHost, metadataService, environment, sharedState);
         shard.start();
         shards.add(shard);
         if (shards.size() == environment.shards().size()) {
-            shards.getFirst().getLoop().execute(() -> finishNode(metadataService));
+            shards.getFirst().getLoop().execute(() -> finishNode(metadataService, arrivalSurvey));
             return;
         }
         ShardRuntime runtime = environment.shards().get(shards.size());
@@ -158,14 +161,14 @@ final class NodeAssembler implements ViewReplicaControl {
             RaftHost nextRaftHost =
                     new RaftHost(runtime, transport, environment.raftLog(), environment.isDiskNeverRestored());
             metadataService.maintainPeerAddresses(runtime.loop(), transport);
-            addShard(runtime, transport, nextRaftHost, metadataService);
+            addShard(runtime, transport, nextRaftHost, metadataService, arrivalSurvey);
         });
     }
 
-    private void finishNode(ReplicatedMetadataService metadataService) {
+    private void finishNode(ReplicatedMetadataService metadataService, ArrivalSurvey arrivalSurvey) {
         Shard firstShard = shards.getFirst();
         ClusterDatabase database = new ClusterDatabase(
-                metadataService, shards.stream().map(Shard::getCoordinator).toList());
+                metadataService, shards.stream().map(Shard::getCoordinator).toList(), arrivalSurvey);
         new FormatUpgrader(database, firstShard.getRuntime().loop()).start();
         var backupEnvironment = new TaskEnvironment(
                 firstShard.getRuntime(),

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sendMicros the client's time of the transmission. Without a declaration, that is the driver timestamp
  * @param isOld whether {@code sendMicros} was further behind the coordinator's time than clocks may differ
  * @param sequence null unless an ordered session has sent it, and {@link FeatureVersions#CORRECTED_APPLY} is active
+ * @param earliestMicros 0, or a time before which no node received this or a later write of its client
+ * @param mayBeSpeculative whether its driver may send concurrent attempts with this timestamp without declaring it, and {@link FeatureVersions#CORRECTED_APPLY} is active
  */
 public record Attempt(
         long writerId,
@@ -20,12 +22,16 @@ public record Attempt(
         Declaration declaration,
         boolean isOld,
         Confirmation confirmation,
-        @Nullable SessionSequence sequence) {
+        @Nullable SessionSequence sequence,
+        long earliestMicros,
+        boolean mayBeSpeculative) {
     private static final Declaration[] DECLARATIONS = Declaration.values();
     private static final Confirmation[] CONFIRMATIONS = Confirmation.values();
     private static final int OLD_FLAG = 1;
     private static final int DERIVED_FLAG = 2;
     private static final int SEQUENCE_FLAG = 4;
+    private static final int EARLIEST_FLAG = 8;
+    private static final int SPECULATIVE_FLAG = 16;
 
     /** What the client has stated about its timestamps. The ordinal is stored. */
     public enum Declaration {
@@ -53,6 +59,16 @@ public record Attempt(
         this(writerId, sendMicros, declaration, isOld, confirmation, null);
     }
 
+    public Attempt(
+            long writerId,
+            long sendMicros,
+            Declaration declaration,
+            boolean isOld,
+            Confirmation confirmation,
+            @Nullable SessionSequence sequence) {
+        this(writerId, sendMicros, declaration, isOld, confirmation, sequence, 0, false);
+    }
+
     public boolean isMonotonic() {
         return declaration != Declaration.NONE;
     }
@@ -66,20 +82,32 @@ public record Attempt(
     }
 
     public Attempt withConfirmation(Confirmation newConfirmation) {
-        return new Attempt(writerId, sendMicros, declaration, isOld, newConfirmation, sequence);
+        return new Attempt(
+                writerId, sendMicros, declaration, isOld, newConfirmation, sequence, earliestMicros, mayBeSpeculative);
+    }
+
+    public Attempt withEarliestMicros(long newEarliestMicros) {
+        return new Attempt(
+                writerId, sendMicros, declaration, isOld, confirmation, sequence, newEarliestMicros, mayBeSpeculative);
     }
 
     /** Omits the writer and the time if they are those of the write's timestamp. */
     void writeTo(ByteWriter writer, long timestampWriterId, long timestampMicros) {
         boolean isDerived = writerId == timestampWriterId && sendMicros == timestampMicros;
-        writer.writeByte(
-                (isOld ? OLD_FLAG : 0) | (isDerived ? DERIVED_FLAG : 0) | (sequence == null ? 0 : SEQUENCE_FLAG));
+        writer.writeByte((isOld ? OLD_FLAG : 0)
+                | (isDerived ? DERIVED_FLAG : 0)
+                | (sequence == null ? 0 : SEQUENCE_FLAG)
+                | (earliestMicros == 0 ? 0 : EARLIEST_FLAG)
+                | (mayBeSpeculative ? SPECULATIVE_FLAG : 0));
         writer.writeEnum(declaration).writeEnum(confirmation);
         if (!isDerived) {
             writer.writeLong(writerId).writeLong(sendMicros);
         }
         if (sequence != null) {
             sequence.writeTo(writer);
+        }
+        if (earliestMicros != 0) {
+            writer.writeLong(earliestMicros);
         }
     }
 
@@ -96,6 +124,8 @@ public record Attempt(
                 declaration,
                 (flags & OLD_FLAG) != 0,
                 confirmation,
-                (flags & SEQUENCE_FLAG) == 0 ? null : SessionSequence.readFrom(reader));
+                (flags & SEQUENCE_FLAG) == 0 ? null : SessionSequence.readFrom(reader),
+                (flags & EARLIEST_FLAG) == 0 ? 0 : reader.readLong(),
+                (flags & SPECULATIVE_FLAG) != 0);
     }
 }

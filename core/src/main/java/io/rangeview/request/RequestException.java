@@ -52,7 +52,10 @@ public final class RequestException extends RuntimeException {
         UNCONFIRMED_ATTEMPT,
 
         /** A node has no disk space for the write. */
-        FULL_DISK
+        FULL_DISK,
+
+        /** The write may be applied if it is sent again with an {@link Attempt#earliestMicros}. */
+        UNBOUNDED_ISSUE
     }
 
     private final Kind kind;

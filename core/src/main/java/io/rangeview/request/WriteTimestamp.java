@@ -79,8 +79,16 @@ public record WriteTimestamp(
         return source == Source.DRIVER && attempt != null && attempt.isMonotonic();
     }
 
-    /** Returns a positive time that precedes, on every node's clock, the issue of a write with a driver timestamp. */
+    /** Returns whether a refusal of the write must stop the other attempts with this timestamp. */
+    public boolean hasFinalRefusal() {
+        return source == Source.DRIVER && attempt != null && (attempt.isMonotonic() || attempt.mayBeSpeculative());
+    }
+
+    /** Returns a positive time that precedes, on every node's clock, the arrival of a write with a driver timestamp, and of its client's later ones. */
     public long getEarliestIssueMicros() {
+        if (attempt != null && attempt.earliestMicros() != 0) {
+            return attempt.earliestMicros();
+        }
         long latestMicros = issueTime.equals(IssueTime.EARLIEST) ? micros : Math.min(micros, issueTime.latestMicros());
         return Math.max(1 + ClusterClock.TOLERANCE_MICROS, latestMicros) - ClusterClock.TOLERANCE_MICROS;
     }

@@ -173,7 +173,9 @@ final class RequestTracker {
                 declaration,
                 sendMicros < nowMicros - ClusterClock.TOLERANCE_MICROS,
                 Attempt.Confirmation.NONE,
-                findSequence(payload));
+                findSequence(payload),
+                0,
+                driver == Driver.NODE && isApplyCorrected());
         long requestHash = driver == Driver.PYTHON ? RequestHashes.hashRequest(timestampMicros, request) : 0;
         return client.withOrigin(new RequestOrigin(
                 issueTime,
@@ -210,11 +212,11 @@ final class RequestTracker {
 
     /** Release 0.4.0 cannot read an attempt that has one. */
     private @Nullable SessionSequence findSequence(@Nullable OrderPayload payload) {
-        return payload != null
-                        && payload.sequence() != null
-                        && database.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
-                ? payload.sequence()
-                : null;
+        return payload != null && payload.sequence() != null && isApplyCorrected() ? payload.sequence() : null;
+    }
+
+    private boolean isApplyCorrected() {
+        return database.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
     }
 
     private ClientState confirmResend(Message request, ClientState client) {

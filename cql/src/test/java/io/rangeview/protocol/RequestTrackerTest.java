@@ -303,6 +303,15 @@ final class RequestTrackerTest {
                 .hasMessageContaining("got 8");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void onlyTheNodeDriverSpeculatesWithOneTimestamp(Driver driver) {
+        tracker = createTracker(driver);
+
+        assertThat(exchange(createRequest("text", nowMicros)).origin().attempt().mayBeSpeculative())
+                .isEqualTo(driver == Driver.NODE);
+    }
+
     private static OrderPayload decodePayload(long... numbers) {
         ByteBuffer value = ByteBuffer.allocate(numbers.length * Long.BYTES);
         value.asLongBuffer().put(numbers);

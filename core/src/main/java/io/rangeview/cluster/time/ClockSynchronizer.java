@@ -43,6 +43,7 @@ public final class ClockSynchronizer {
     private final Transport transport;
     private final RpcChannel<ClockQuery> channel;
     private final PauseDetector pauseDetector;
+    private final ArrivalSurveyor arrivalSurveyor;
     private final DriftMeter driftMeter = new DriftMeter();
     private Set<Long> voterIds = Set.of();
     private int voterCount = Integer.MAX_VALUE;
@@ -75,11 +76,16 @@ public final class ClockSynchronizer {
         this.transport = transport;
         this.channel = new RpcChannel<>(runtime, transport, Channel.CLOCK);
         this.pauseDetector = new PauseDetector(runtime, transport, channel, this::handlePause);
+        this.arrivalSurveyor = new ArrivalSurveyor(runtime, transport, channel);
         this.round = new Round();
     }
 
+    public ArrivalSurvey getArrivalSurvey() {
+        return arrivalSurveyor;
+    }
+
     public void start(MetadataService metadataService) {
-        channel.startServer(ClockQuery.class, (caller, _) -> channel.sendResponse(caller, readClocks()));
+        channel.startServer(ClockQuery.class, (caller, query) -> channel.sendResponse(caller, readClocks(query)));
         transport.addPeerListener(this::handleReachabilityChange);
         clock.setPeerTimeSource(pauseDetector::confirmTimeMicros);
         updateVoters(metadataService.getMetadata());
@@ -90,6 +96,7 @@ public final class ClockSynchronizer {
     /** The initial nodes count before they have joined, so that the founder's clock does not decide alone. */
     private void updateVoters(ClusterMetadata metadata) {
         pauseDetector.updateMembers(metadata);
+        arrivalSurveyor.updateMembers(metadata);
         Set<Long> activeIds = metadata.members().stream()
                 .filter(Member::isActive)
                 .map(Member::getId)
@@ -156,11 +163,13 @@ public final class ClockSynchronizer {
                 reply -> handleReply(queryRound, peerId, sendMicros, reply));
     }
 
-    private ClockQuery.Reply readClocks() {
+    private ClockQuery.Reply readClocks(ClockQuery query) {
         NodeTime offsets = clock.isSynchronized() ? findOwnOffsets() : null;
         long wallClockMicros = runtime.clock().getWallClockMicros();
         return new ClockQuery.Reply(
-                wallClockMicros, offsets == null ? null : offsets.shiftBy(clock.getMonotonicMicros()));
+                wallClockMicros,
+                offsets == null ? null : offsets.shiftBy(clock.getMonotonicMicros()),
+                arrivalSurveyor.readArrivals(query.writerIds()));
     }
 
     private void handleReply(Round queryRound, long senderId, long sendMicros, ClockQuery.Reply reply) {
@@ -210,6 +219,7 @@ public final class ClockSynchronizer {
         votedTime = time;
         voteMicros = clock.getMonotonicMicros();
         logUncertainty(time.getUncertaintyMicros());
+        arrivalSurveyor.recordReplacedOffset();
         clock.setAgreement(time.earliestMicros(), time.getUncertaintyMicros(), round.wallOffsetMicros);
         driftMeter.recordVote(round.vote.getPeerTimeCount(), voteMicros, time.estimateMicros());
         logWallClockError(round.wallOffsetMicros - time.estimateMicros());

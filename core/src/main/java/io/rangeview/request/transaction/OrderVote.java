@@ -11,8 +11,10 @@ import io.rangeview.request.transaction.PartOrder.OwnParts;
  * @param foreignMicros the time of the last foreign write to its cells, or to those of its client's earlier writes that it follows; or 0
  * @param conditionMicros the time of the last condition whose result it could have changed, or 0
  * @param pendingParts {@code UNRESOLVED} if such a part precedes it, otherwise {@code UNDECIDED} if such a part does
+ * @param foreignTimes for a prepare, the writers for whose undecided parts it may become a foreign write. For a reservation, what the range stores for the writers of the request
  */
-public record OrderVote(int flags, long foreignMicros, long conditionMicros, OwnParts pendingParts) {
+public record OrderVote(
+        int flags, long foreignMicros, long conditionMicros, OwnParts pendingParts, WriterTimes foreignTimes) {
     /** A later write of its client, or another attempt, precedes it in one of its rows. */
     public static final int IS_LATE = 1;
 
@@ -29,6 +31,14 @@ public record OrderVote(int flags, long foreignMicros, long conditionMicros, Own
 
     public static final OrderVote NONE = new OrderVote(0, 0, 0, OwnParts.NONE);
 
+    public OrderVote(int flags, long foreignMicros, long conditionMicros, OwnParts pendingParts) {
+        this(flags, foreignMicros, conditionMicros, pendingParts, WriterTimes.NONE);
+    }
+
+    public OrderVote withForeignTimes(WriterTimes newForeignTimes) {
+        return new OrderVote(flags, foreignMicros, conditionMicros, pendingParts, newForeignTimes);
+    }
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }
@@ -38,9 +48,15 @@ public record OrderVote(int flags, long foreignMicros, long conditionMicros, Own
                 .writeVarLong(foreignMicros)
                 .writeVarLong(conditionMicros)
                 .writeEnum(pendingParts);
+        foreignTimes.writeTo(writer);
     }
 
     static OrderVote readFrom(ByteReader reader) {
-        return new OrderVote(reader.readByte(), reader.readVarLong(), reader.readVarLong(), OwnParts.readFrom(reader));
+        return new OrderVote(
+                reader.readByte(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                OwnParts.readFrom(reader),
+                WriterTimes.readFrom(reader));
     }
 }

@@ -66,12 +66,13 @@ public sealed interface TransactionRequest extends Encodable {
 
     /** Returns a {@link Vote} for at least {@code minRank}, and for more than all ranks that the range has reserved before.
      *
-     * @param foreignMicros the time of the last foreign write that the transactions have met. The vote has the highest of all requests. It is
-     *     0 before feature version 7, and otherwise positive
+     * @param foreignTimes what the transactions have met. For the same writers, the vote has the highest times of all requests, but none after
+     *     its request's entry. It is empty before feature version 7
      */
-    record ReserveRank(TransactionId transactionId, long minRank, long foreignMicros) implements TransactionRequest {
+    record ReserveRank(TransactionId transactionId, long minRank, WriterTimes foreignTimes)
+            implements TransactionRequest {
         public ReserveRank(TransactionId transactionId, long minRank) {
-            this(transactionId, minRank, 0);
+            this(transactionId, minRank, WriterTimes.NONE);
         }
 
         @Override
@@ -83,8 +84,8 @@ public sealed interface TransactionRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             transactionId.writeTo(writer.writeByte(RESERVE_RANK_TAG));
             writer.writeLong(minRank);
-            if (foreignMicros != 0) {
-                writer.writeLong(foreignMicros);
+            if (!foreignTimes.isEmpty()) {
+                foreignTimes.writeTo(writer);
             }
         }
     }
@@ -127,7 +128,7 @@ public sealed interface TransactionRequest extends Encodable {
     }
 
     /**
-     * Stops all attempts of a batch whose timestamp {@linkplain WriteTimestamp#identifiesWrite identifies} it, before its client is told
+     * Stops all attempts of a batch whose {@linkplain WriteTimestamp#hasFinalRefusal refusal is final}, before its client is told
      * that it is not applied. It fails if one may have committed.
      *
      * @param homePart part 0, without operations
@@ -234,7 +235,7 @@ public sealed interface TransactionRequest extends Encodable {
                 new ReserveRank(
                         TransactionId.readFrom(reader),
                         reader.readLong(),
-                        reader.hasRemaining() ? reader.readLong() : 0);
+                        reader.hasRemaining() ? WriterTimes.readFrom(reader) : WriterTimes.NONE);
             default -> throw new DecodingException("unknown transaction request tag " + tag);
         };
     }

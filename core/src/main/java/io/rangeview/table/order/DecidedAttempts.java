@@ -24,7 +24,7 @@ public record DecidedAttempts(RangeState state) {
     public @Nullable RecentWrite describeRefusal(PartitionWrite write) {
         BaseTable table = state.getSchema().findBaseTable(write.tableId());
         WriteTimestamp timestamp = write.timestamp();
-        if (table == null || !timestamp.identifiesWrite()) {
+        if (table == null || !timestamp.hasFinalRefusal()) {
             return null;
         }
         long nowMicros = state.getLeaderTimeMicros();
@@ -41,7 +41,7 @@ public record DecidedAttempts(RangeState state) {
                 new LogPosition(state.getPosition().index() + 1, nowMicros, 0, LogPosition.IS_REFUSED, null));
     }
 
-    /** Returns false only if the range has applied no attempt of {@code write}, whose timestamp must identify it. */
+    /** Returns false only if the range has applied no attempt of {@code write}, whose refusal must be final. */
     public boolean mayHaveAppliedAttempt(RecentWrite write, WriteTimestamp timestamp) {
         return hasEvictedSuccessor(write, timestamp)
                 || state.getRecentWrites().listWritesSinceTimestamp(write).stream()
@@ -70,8 +70,9 @@ public record DecidedAttempts(RangeState state) {
         RecentWrite incoming = overtakes.incoming();
         WriteTimestamp timestamp = overtakes.timestamp();
         boolean hasFinalAttempt = laterWrites.stream()
-                .anyMatch(other -> overtakes.mayBeAttempt(other)
-                        && other.hasFlag(LogPosition.IS_REFUSED | LogPosition.IS_CONDITIONAL));
+                .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
+                        ? other.hasIdentityOf(incoming)
+                        : other.hasFlag(LogPosition.IS_CONDITIONAL) && overtakes.mayBeAttempt(other));
         if (hasFinalAttempt && timestamp.identifiesWrite()) {
             throw RequestException.createEarlierAttempt();
         }
@@ -93,9 +94,9 @@ public record DecidedAttempts(RangeState state) {
             throw RequestException.createChallenge(
                     "a later write of its ordered session may have reached its partition first");
         }
-        // Without a declaration, an application may repeat a conditional write with its timestamp.
+        // Without a declaration, an application may repeat a refused or conditional write with its timestamp.
         boolean mayRepeatDecision =
-                timestamp.identifiesWrite() || (incoming.hasFlag(LogPosition.IS_CONDITIONAL) && !hasResendHash);
+                timestamp.hasFinalRefusal() || (incoming.hasFlag(LogPosition.IS_CONDITIONAL) && !hasResendHash);
         if (mayRepeatDecision
                 && (hasFinalAttempt
                         || (hasEvictedSuccessor(incoming, timestamp)

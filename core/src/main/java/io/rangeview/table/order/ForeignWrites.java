@@ -74,9 +74,7 @@ final class ForeignWrites {
     }
 
     private boolean usesCell(RecentWrite write) {
-        return write.rows().stream()
-                .anyMatch(row ->
-                        (getWrittenMask(row) & ((row.writtenMask() & RowAccess.ALL_CELLS) | row.readMask())) != 0);
+        return write.rows().stream().anyMatch(row -> (getWrittenMask(row) & row.getUsedMask()) != 0);
     }
 
     private long getWrittenMask(RowAccess row) {

@@ -6,6 +6,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.OrderVote;
 import io.rangeview.request.transaction.PartOrder;
 import io.rangeview.request.transaction.PartOrder.OwnParts;
+import io.rangeview.request.transaction.WriterTimes;
 import io.rangeview.table.changelog.LogPosition;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
@@ -40,6 +41,27 @@ public final class PartVoter {
         return part.timestamp().source() == WriteTimestamp.Source.DRIVER
                 ? new PartVoter(state, part).createVote(checkFlags)
                 : OrderVote.NONE;
+    }
+
+    /** Returns the time of the prepare of {@code part} for each writer whose intents it may precede as a foreign write. */
+    public static WriterTimes findForeignTimes(RangeState state, Intent part) {
+        RecentWrite access = part.access();
+        WriterTimes times = WriterTimes.NONE;
+        for (Intent other :
+                requireNonNull(state.getIntents().findQueue(part.partition())).listIntents()) {
+            RecentWrite otherAccess = other.access();
+            long writerId = other.timestamp().writerId();
+            if (access != null
+                    && otherAccess != null
+                    && other.index() != part.index()
+                    && writerId != 0
+                    && times.getMicros(writerId) == 0
+                    && access.isForeignTo(otherAccess)
+                    && access.usesCellOf(otherAccess)) {
+                times = times.mergeTimes(WriterTimes.ofWriter(writerId, state.getLeaderTimeMicros()));
+            }
+        }
+        return times;
     }
 
     private OrderVote createVote(int checkFlags) {

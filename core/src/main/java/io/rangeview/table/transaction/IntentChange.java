@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.transaction.Decision;
 import io.rangeview.request.transaction.TransactionId;
+import io.rangeview.request.transaction.WriterTimes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,10 +71,10 @@ sealed interface IntentChange extends Encodable {
         }
     }
 
-    record ReportForeignWrite(long micros) implements IntentChange {
+    record ReportForeignWrite(WriterTimes times) implements IntentChange {
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(REPORT_FOREIGN_WRITE_TAG).writeLong(micros);
+            times.writeTo(writer.writeByte(REPORT_FOREIGN_WRITE_TAG));
         }
     }
 
@@ -109,7 +110,7 @@ sealed interface IntentChange extends Encodable {
             case FORGET_TAG -> new Forget(TransactionId.readFrom(reader));
             case FENCE_TAG -> new Fence(reader.readVarLong());
             case SET_APPLIED_RANKS_TAG -> new SetAppliedRanks(AppliedRanks.readFrom(reader));
-            case REPORT_FOREIGN_WRITE_TAG -> new ReportForeignWrite(reader.readLong());
+            case REPORT_FOREIGN_WRITE_TAG -> new ReportForeignWrite(WriterTimes.readFrom(reader));
             case RESERVE_RANK_TAG -> new ReserveRank(reader.readLong());
             default -> throw new DecodingException("unknown intent change tag " + tag);
         };

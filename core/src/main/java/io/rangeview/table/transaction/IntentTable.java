@@ -4,6 +4,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.request.transaction.Decision;
 import io.rangeview.request.transaction.PartId;
 import io.rangeview.request.transaction.TransactionId;
+import io.rangeview.request.transaction.WriterTimes;
 import io.rangeview.table.transaction.Intent.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The intents of one range, and the decisions of which it is the home. It is replicated state: only log entries change it. */
@@ -31,10 +34,10 @@ public final class IntentTable {
     private final List<IntentChange> unloggedChanges = new ArrayList<>(0);
     private final PassedParts passedParts = new PassedParts();
     private final RefusedParts refusedParts = new RefusedParts();
+    private final SortedMap<Integer, Long> reportedMicrosBySlot = new TreeMap<>();
     private AppliedRanks appliedRanks = new AppliedRanks();
     private long minInitialRank;
     private long reservedRank;
-    private long reportedForeignMicros;
     private long byteCount;
     private int intervalCount;
     private int conditionalPartCount;
@@ -156,12 +159,18 @@ public final class IntentTable {
         return reservedRank;
     }
 
-    /** Returns the highest of {@code micros} and all earlier arguments. */
-    public long reportForeignWrite(long micros) {
-        if (micros > reportedForeignMicros) {
-            recordChange(new IntentChange.ReportForeignWrite(micros));
+    /** Returns, for the writers of {@code times}, the highest of this and all earlier arguments. */
+    public WriterTimes reportForeignWrite(WriterTimes times) {
+        SortedMap<Integer, Long> raisedMicrosBySlot = new TreeMap<>(times.microsBySlot());
+        raisedMicrosBySlot
+                .entrySet()
+                .removeIf(entry -> entry.getValue() <= reportedMicrosBySlot.getOrDefault(entry.getKey(), 0L));
+        if (!raisedMicrosBySlot.isEmpty()) {
+            recordChange(new IntentChange.ReportForeignWrite(new WriterTimes(raisedMicrosBySlot)));
         }
-        return reportedForeignMicros;
+        SortedMap<Integer, Long> microsBySlot = new TreeMap<>(times.microsBySlot());
+        microsBySlot.replaceAll((slot, _) -> reportedMicrosBySlot.getOrDefault(slot, 0L));
+        return new WriterTimes(microsBySlot);
     }
 
     /** Returns the encoded changes since the last call, or null if there are none. */
@@ -182,8 +191,8 @@ public final class IntentTable {
         if (reservedRank != 0) {
             changes.add(new IntentChange.ReserveRank(reservedRank));
         }
-        if (reportedForeignMicros != 0) {
-            changes.add(new IntentChange.ReportForeignWrite(reportedForeignMicros));
+        if (!reportedMicrosBySlot.isEmpty()) {
+            changes.add(new IntentChange.ReportForeignWrite(new WriterTimes(reportedMicrosBySlot)));
         }
         intentsByIndex.values().forEach(intent -> changes.add(new IntentChange.Add(intent)));
         decisions.values().forEach(decision -> changes.add(new IntentChange.Decide(decision)));
@@ -207,7 +216,8 @@ public final class IntentTable {
             case IntentChange.Decide(Decision decision) -> decisions.put(decision.transactionId(), decision);
             case IntentChange.Forget(TransactionId transactionId) -> decisions.remove(transactionId);
             case IntentChange.Fence fence -> minInitialRank = fence.minInitialRank();
-            case IntentChange.ReportForeignWrite(long micros) -> reportedForeignMicros = micros;
+            case IntentChange.ReportForeignWrite(WriterTimes times) ->
+                reportedMicrosBySlot.putAll(times.microsBySlot());
             case IntentChange.ReserveRank(long rank) -> reservedRank = rank;
             case IntentChange.SetAppliedRanks(AppliedRanks ranks) -> appliedRanks = ranks;
         }

@@ -7,30 +7,49 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.OrderVote;
 import io.rangeview.request.transaction.PartOrder;
 import io.rangeview.request.transaction.PartOrder.OwnParts;
+import io.rangeview.request.transaction.Vote;
+import io.rangeview.request.transaction.WriterTimes;
 import io.rangeview.table.row.Hashes;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the {@link OrderVote}s of one attempt whether its transaction keeps its client's order (T7). Thread-safe. */
 final class OrderVotes {
+    /** The age of a foreign write below which the drift until the last vote could hide that it preceded the issue. */
+    private static final long MAX_PREFETCH_AGE_MICROS = 100_000;
+
     private final long rowSetHash;
     private final boolean hasResendHash;
-    private final long earliestIssueMicros;
+    private final WriteTimestamp timestamp;
+    private final long startMicros;
+    private final IssueBounds issueBounds;
     private final OrderVote[] votesByPart;
     private final boolean hasVotes;
 
-    /** Whether a transaction of a lower rank, in any partition, has met a foreign write since this one's issue. */
-    private boolean mayInheritForeignWrite;
+    private long earliestIssueMicros;
 
-    OrderVotes(List<PartitionWrite> parts) {
+    /** The last foreign write for which {@link #earliestIssueMicros} has been raised. */
+    private long surveyedMicros;
+
+    /** The last foreign write that a transaction of the same client and a lower rank has met, in any partition. */
+    private long reportedMicros;
+
+    private boolean hasPrefetched;
+    private WriterTimes otherWriterTimes = WriterTimes.NONE;
+
+    OrderVotes(List<PartitionWrite> parts, long startMicros, IssueBounds issueBounds) {
+        this.timestamp = parts.getFirst().timestamp();
+        this.startMicros = startMicros;
+        this.issueBounds = issueBounds;
         this.rowSetHash = parts.stream().mapToLong(OrderVotes::hashRows).sum();
         this.hasResendHash = parts.getFirst().resendHash() != 0;
-        this.earliestIssueMicros = parts.getFirst().timestamp().getEarliestIssueMicros();
-        this.hasVotes = parts.getFirst().conditions() == null
-                && parts.getFirst().timestamp().source() == WriteTimestamp.Source.DRIVER;
+        this.earliestIssueMicros = timestamp.getEarliestIssueMicros();
+        this.hasVotes = parts.getFirst().conditions() == null && timestamp.source() == WriteTimestamp.Source.DRIVER;
         this.votesByPart = new OrderVote[parts.size()];
         Arrays.fill(votesByPart, OrderVote.NONE);
     }
@@ -43,21 +62,73 @@ final class OrderVotes {
                 Math.max(vote.foreignMicros(), earlier.foreignMicros()),
                 Math.max(vote.conditionMicros(), earlier.conditionMicros()),
                 vote.pendingParts());
+        otherWriterTimes = otherWriterTimes.mergeTimes(vote.foreignTimes().mapTimes(_ -> Long.MAX_VALUE));
     }
 
-    /** Returns the argument of the reservation. Without votes, the transaction may be a foreign write for a part that it has met. */
-    synchronized long findReportedMicros() {
-        return hasVotes ? Math.max(1, findForeignMicros(new BitSet(0))) : Long.MAX_VALUE;
+    /** Returns the argument of the reservation. It includes the parts that the transaction has met, because it may rank below them. */
+    synchronized WriterTimes createReport() {
+        return hasVotes
+                ? otherWriterTimes.mergeTimes(
+                        WriterTimes.ofWriter(timestamp.writerId(), findForeignMicros(new BitSet(0))))
+                : otherWriterTimes;
     }
 
-    synchronized void addReservation(long foreignMicros) {
-        mayInheritForeignWrite = foreignMicros >= earliestIssueMicros;
+    synchronized void addReservation(WriterTimes foreignTimes) {
+        reportedMicros = hasVotes ? foreignTimes.getMicros(timestamp.writerId()) : 0;
+    }
+
+    /** Asks all nodes if the transaction would wait or be refused for a foreign write that may have preceded its issue. */
+    CompletableFuture<Void> raiseIssueBound() {
+        long foreignMicros = takeSurveyTarget();
+        return foreignMicros == 0
+                ? CompletableFuture.completedFuture(null)
+                : issueBounds.findEarliestMicros(timestamp, foreignMicros).thenAccept(this::addIssueBound);
+    }
+
+    /** A bound is less exact the later it is measured, so a batch that may become late asks with its first vote, and does not wait. */
+    void prefetchIssueBound(Vote vote) {
+        OrderVote order = vote.order();
+        if (order == null || (vote.contention() == Vote.Contention.NONE && !order.hasFlag(OrderVote.IS_LATE))) {
+            return;
+        }
+        long foreignMicros = Math.max(order.foreignMicros(), order.conditionMicros());
+        if (foreignMicros < startMicros && foreignMicros > startMicros - MAX_PREFETCH_AGE_MICROS && startPrefetch()) {
+            var _ = issueBounds.findEarliestMicros(timestamp, foreignMicros).thenAccept(this::addIssueBound);
+        }
+    }
+
+    private synchronized boolean startPrefetch() {
+        boolean isFirst = hasVotes && !hasPrefetched;
+        hasPrefetched = true;
+        return isFirst;
+    }
+
+    private synchronized long takeSurveyTarget() {
+        boolean isLate = hasFlag(OrderVote.IS_LATE);
+        boolean mayInherit = reportedMicros >= earliestIssueMicros
+                && Arrays.stream(votesByPart).anyMatch(vote -> vote.pendingParts() == OwnParts.UNRESOLVED);
+        if (!isLate && !mayInherit) {
+            return 0;
+        }
+        long targetMicros = LongStream.of(
+                        mayInherit ? reportedMicros : 0,
+                        isLate ? findForeignMicros(new BitSet(0)) : 0,
+                        isLate ? findForeignMicros(selectOmittedParts()) : 0)
+                .filter(micros -> micros >= earliestIssueMicros && micros > surveyedMicros && micros < startMicros)
+                .max()
+                .orElse(0);
+        surveyedMicros = Math.max(surveyedMicros, targetMicros);
+        return targetMicros;
+    }
+
+    private synchronized void addIssueBound(long micros) {
+        earliestIssueMicros = Math.max(earliestIssueMicros, micros);
     }
 
     /** Returns the parts that must vote again once none of {@code awaitedParts} precedes them. */
     synchronized List<Integer> listWaitingParts(OwnParts awaitedParts) {
         boolean mayChangeOutcome = awaitedParts == OwnParts.UNRESOLVED
-                ? mayInheritForeignWrite
+                ? reportedMicros >= earliestIssueMicros
                 : hasFlag(OrderVote.MAY_BE_DUPLICATE) || mayFollowOvertake(new BitSet(0));
         BitSet omittedIndexes = selectOmittedParts();
         if (!mayChangeOutcome || (omittedIndexes.cardinality() == votesByPart.length && findRefusal() == null)) {

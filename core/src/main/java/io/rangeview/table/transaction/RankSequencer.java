@@ -3,10 +3,10 @@ package io.rangeview.table.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.request.RequestException;
-import io.rangeview.request.transaction.Position;
 import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.request.transaction.Vote;
+import io.rangeview.request.transaction.WriterTimes;
 import io.rangeview.schema.RangeLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Reserves ranks in real-time order without a clock: a rank exceeds all that any node had received before it was requested. Three
  * ranges store the highest one, and a reservation reads and then writes a majority of them. Thread-safe.
  *
- * <p>They also store the last foreign write that a transaction has met. A reservation returns at least what those of all lower ranks have reported,
+ * <p>They also store for each writer the last foreign write that its transactions have met. A reservation returns at least what those of all lower ranks have reported,
  * because its last majority has a range that their first one has reached before.
  */
 final class RankSequencer {
@@ -36,7 +36,8 @@ final class RankSequencer {
     private int runningCount;
     private @Nullable Reservation nextReservation;
 
-    private record Reservation(TransactionId firstId, long minRank, long foreignMicros, CompletableFuture<Vote> vote) {}
+    private record Reservation(
+            TransactionId firstId, long minRank, WriterTimes foreignTimes, CompletableFuture<Vote> vote) {}
 
     RankSequencer(TransactionSender sender, RangeLayout layout) {
         this.sender = sender;
@@ -46,21 +47,21 @@ final class RankSequencer {
     }
 
     /** Returns a vote for a rank of at least {@code minRank}. */
-    CompletableFuture<Vote> reserveRank(TransactionId id, long minRank, long foreignMicros) {
-        CompletableFuture<Vote> vote = joinNextReservation(id, minRank, foreignMicros);
+    CompletableFuture<Vote> reserveRank(TransactionId id, long minRank, WriterTimes foreignTimes) {
+        CompletableFuture<Vote> vote = joinNextReservation(id, minRank, foreignTimes);
         startNextReservation(0);
         return vote;
     }
 
     private synchronized CompletableFuture<Vote> joinNextReservation(
-            TransactionId id, long minRank, long foreignMicros) {
+            TransactionId id, long minRank, WriterTimes foreignTimes) {
         Reservation next = nextReservation;
         nextReservation = next == null
-                ? new Reservation(id, minRank, foreignMicros, new CompletableFuture<>())
+                ? new Reservation(id, minRank, foreignTimes, new CompletableFuture<>())
                 : new Reservation(
                         next.firstId(),
                         Math.max(next.minRank(), minRank),
-                        Math.max(next.foreignMicros(), foreignMicros),
+                        next.foreignTimes().mergeTimes(foreignTimes),
                         next.vote());
         return nextReservation.vote();
     }
@@ -95,15 +96,14 @@ final class RankSequencer {
     private CompletableFuture<Vote> storeHighestVote(Reservation reservation, List<Vote> votes) {
         Vote highest = votes.stream().reduce(Vote::mergeVote).orElseThrow();
         return votes.stream().allMatch(vote -> vote.rank() == highest.rank())
-                ? CompletableFuture.completedFuture(addForeignMicros(highest, votes))
+                ? CompletableFuture.completedFuture(addForeignTimes(highest, votes))
                 : collectMajority(reservation, highest.rank())
-                        .thenApply(lastVotes -> addForeignMicros(highest, lastVotes));
+                        .thenApply(lastVotes -> addForeignTimes(highest, lastVotes));
     }
 
-    private static Vote addForeignMicros(Vote highest, List<Vote> lastVotes) {
-        return Vote.createReserved(
-                new Position(highest.rank(), highest.timeMicros()),
-                lastVotes.stream().mapToLong(Vote::getForeignMicros).max().orElseThrow());
+    private static Vote addForeignTimes(Vote highest, List<Vote> lastVotes) {
+        return highest.withForeignTimes(
+                lastVotes.stream().map(Vote::getForeignTimes).reduce(WriterTimes.NONE, WriterTimes::mergeTimes));
     }
 
     private CompletableFuture<List<Vote>> collectMajority(Reservation reservation, long minRank) {
@@ -118,7 +118,7 @@ final class RankSequencer {
             var _ = sender.sendRequest(
                             range,
                             new TransactionRequest.ReserveRank(
-                                    reservation.firstId(), minRank, reservation.foreignMicros()),
+                                    reservation.firstId(), minRank, reservation.foreignTimes()),
                             0)
                     .whenComplete((result, failure) -> {
                         addUnansweredCount(range, -1);

@@ -13,6 +13,8 @@ import static io.rangeview.table.transaction.TestWrites.setDepot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.Attempt;
+import io.rangeview.request.Condition;
+import io.rangeview.request.Conditions;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -24,14 +26,17 @@ import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.Refuse;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
+import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One history for each rule of write order. All clients declare their timestamps, as the client jar does. */
@@ -39,7 +44,7 @@ final class LateWriteTest {
     private static final long CLIENT = 5;
     private static final long OTHER_CLIENT = 6;
 
-    private enum Answer {
+    enum Answer {
         SUCCESS,
         INVALID,
         TIMEOUT,
@@ -285,6 +290,161 @@ final class LateWriteTest {
                 .isEqualTo(Answer.SUCCESS);
     }
 
+    /** The other client's batches contend with each other, in rows that the client does not use. */
+    @ParameterizedTest
+    @ValueSource(strings = {"unrelated batches", "unrelated conditional batches", "acknowledged write"})
+    void overlappingBatchesDoNotAwaitEachOthersDecisionsBesideAForeignWriteThatTheyDoNotRace(String foreignWrites) {
+        if (foreignWrites.equals("acknowledged write")) {
+            ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+            ranges.advanceTime(100_000);
+        }
+        for (int index = 0; index < 10; index++) {
+            WriteTimestamp timestamp = issueTimestamp(CLIENT);
+            ranges.startTransaction(
+                    setDepot(0, timestamp, "first"),
+                    createWrite(1, timestamp, update(STOP, DEPOT, "second"), update(2 + index, DEPOT, "third")));
+        }
+        List<ScriptedRanges.Message> prepares = List.copyOf(ranges.messages);
+        for (int index = 0; index < 2 && foreignWrites.startsWith("unrelated"); index++) {
+            WriteTimestamp timestamp = issueTimestamp(OTHER_CLIENT + index);
+            PartitionWrite part = setDepot(2, timestamp, "other");
+            ranges.startTransaction(
+                    foreignWrites.contains("conditional") ? requireDepot(part, null) : part,
+                    setDepot(3, timestamp, "other"));
+        }
+        ranges.deliverAll(message -> !prepares.contains(message));
+
+        assertThat(countDecisionRounds()).isLessThanOrEqualTo(2);
+    }
+
+    /** The client's clock is a second ahead, and only its later write reaches a node without delay. */
+    @ParameterizedTest
+    @CsvSource({"false, true, SUCCESS", "false, false, INVALID", "true, true, INVALID"})
+    void lateBatchReplacesAForeignWriteOnlyIfAllNodesStateThatItPrecededTheLaterWrite(
+            boolean followsLaterWrite, boolean answersSurveys, Answer expectedAnswer) {
+        ranges.answersSurveys = answersSurveys;
+        ranges.write(setDepot(1, issueTimestamp(OTHER_CLIENT), "other"));
+        ranges.advanceTime(50_000);
+        WriteTimestamp late = createTimestamp(CLIENT, ranges.getNowMicros() + 1_000_000);
+        ranges.write(setDepot(0, createTimestamp(CLIENT, late.micros() + 1), "later"));
+        if (followsLaterWrite) {
+            ranges.write(setDepot(1, issueTimestamp(OTHER_CLIENT), "other"));
+        }
+        ranges.advanceTime(50_000);
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(expectedAnswer);
+        assertThat(readDepot(1)).isEqualTo(expectedAnswer == Answer.SUCCESS ? "late" : "other");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, SUCCESS, late", "false, INVALID, other"})
+    void lateWriteBeforeABatchReplacesAnAcknowledgedWriteIfAllNodesAnswer(
+            boolean answersSurveys, Answer expectedAnswer, String expectedDepot) {
+        ranges.answersSurveys = answersSurveys;
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+        ranges.advanceTime(50_000);
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        WriteTimestamp later = issueTimestamp(CLIENT);
+        runBatch(setNote(0, later, "later"), setNote(1, later, "later"));
+
+        assertThat(getAnswer(ranges.write(setDepot(0, late, "late")))).isEqualTo(expectedAnswer);
+        assertThat(readDepot(0)).isEqualTo(expectedDepot);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateConditionalWriteSucceedsWithoutEffectBeforeALaterWriteThatCoversIt(boolean isLaterConditional) {
+        ranges.write(setDepot(0, "old"));
+        PartitionWrite late = requireRow(setDepot(0, issueTimestamp(CLIENT), "late"));
+        PartitionWrite later = setDepot(0, issueTimestamp(CLIENT), "later");
+        ranges.write(isLaterConditional ? requireRow(later) : later);
+
+        assertThat(ranges.write(late)).isCompletedWithValue(null);
+        assertThat(getAnswer(ranges.write(late))).as("answer to a duplicate").isEqualTo(Answer.TIMEOUT);
+        assertThat(readDepot(0)).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"creates the row", "sets one of its cells", "sets its tested cell"})
+    void lateConditionalWriteIsRefusedIfItCannotPrecedeALaterConditionalOne(String laterEffect) {
+        if (!laterEffect.equals("creates the row")) {
+            ranges.write(setDepot(0, "old"));
+        }
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        PartitionWrite late = switch (laterEffect) {
+            case "creates the row" -> requireRow(setDepot(0, timestamp, "late"));
+            case "sets one of its cells" ->
+                requireRow(createWrite(0, timestamp, update(STOP, DEPOT, "late"), update(STOP, NOTE, "late")));
+            default -> requireDepot(setDepot(0, timestamp, "late"), "later");
+        };
+        PartitionWrite later = setDepot(0, issueTimestamp(CLIENT), "later");
+        ranges.write(laterEffect.equals("creates the row") ? requireNoNote(later) : requireRow(later));
+
+        assertThat(getAnswer(ranges.write(late))).isEqualTo(Answer.INVALID);
+        assertThat(readDepot(0)).isEqualTo("later");
+    }
+
+    @Test
+    void conditionalWritesThatOnlyTestAValueMayPassEachOther() {
+        ranges.write(setDepot(0, "old"));
+        PartitionWrite late = requireDepot(setDepot(0, issueTimestamp(CLIENT), "old"), "old");
+        ranges.write(requireDepot(setDepot(0, issueTimestamp(CLIENT), "old"), "old"));
+
+        assertThat(ranges.write(late)).isCompletedWithValue(null);
+    }
+
+    /** The last write overwrites the part that has caused the refusal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsIt(boolean isAwaited) {
+        WriteTimestamp late = issueSpeculativeTimestamp();
+        ranges.write(setNote(0, issueSpeculativeTimestamp(), "later"));
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+        assertThat(runBatch(setDepot(1, late, "late"), setDepot(0, late, "late")))
+                .isEqualTo(Answer.INVALID);
+        ranges.write(setDepot(0, issueSpeculativeTimestamp(), "last"));
+        WriteTimestamp second =
+                isAwaited ? late.withAttempt(late.attempt().withConfirmation(Attempt.Confirmation.AWAITED)) : late;
+
+        assertThat(runBatch(setDepot(1, second, "late"), setDepot(0, second, "late")))
+                .isEqualTo(isAwaited ? Answer.SUCCESS : Answer.CHALLENGE);
+        assertThat(readDepot(1)).isEqualTo(isAwaited ? "late" : null);
+    }
+
+    /** Only the coordinator of the second execution can tell its delay from a step of the client's clock. */
+    @Test
+    void speculativeExecutionOfARefusedWriteIsNotApplied() {
+        WriteTimestamp late = issueSpeculativeTimestamp();
+        ranges.write(setNote(0, issueSpeculativeTimestamp(), "later"));
+        PartitionWrite write = createWrite(0, late, update(STOP, DEPOT, "late"), update(STOP, NOTE, "late"));
+        assertThat(getAnswer(ranges.write(write.withTimestamp(late.withIssueTime(IssueTime.UNKNOWN)))))
+                .isEqualTo(Answer.INVALID);
+
+        assertThat(getAnswer(ranges.write(write))).isEqualTo(Answer.TIMEOUT);
+        assertThat(readDepot(0)).isNull();
+    }
+
+    private static PartitionWrite requireRow(PartitionWrite write) {
+        return write.withConditions(
+                new Conditions(List.of(new Condition.RowExists(List.of(Values.encodeInt(STOP)), true)), List.of()));
+    }
+
+    private static PartitionWrite requireNoNote(PartitionWrite write) {
+        return write.withConditions(new Conditions(
+                List.of(new Condition.ColumnMatches(
+                        List.of(Values.encodeInt(STOP)), NOTE, null, Operator.EQUAL, Collections.singletonList(null))),
+                List.of()));
+    }
+
+    private WriteTimestamp issueSpeculativeTimestamp() {
+        ranges.advanceTime(10);
+        long micros = ranges.getNowMicros();
+        return WriteTimestamp.ofDriver(micros, CLIENT)
+                .withAttempt(new Attempt(
+                        CLIENT, micros, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE, null, 0, true));
+    }
+
     private int countDecisionRounds() {
         int roundCount = 0;
         for (ranges.deliverAll(isRequest(Decide.class).negate()); !ranges.messages.isEmpty(); roundCount++) {
@@ -468,7 +628,10 @@ final class LateWriteTest {
 
     private WriteTimestamp issueTimestamp(long client) {
         ranges.advanceTime(10);
-        long micros = ranges.getNowMicros();
+        return createTimestamp(client, ranges.getNowMicros());
+    }
+
+    private static WriteTimestamp createTimestamp(long client, long micros) {
         return WriteTimestamp.ofDriver(micros, client)
                 .withIssueTime(IssueTime.createMonotonic(micros))
                 .withAttempt(

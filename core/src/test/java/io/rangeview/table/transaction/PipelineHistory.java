@@ -6,6 +6,7 @@ import static io.rangeview.table.apply.TestRange.update;
 
 import io.rangeview.request.Attempt;
 import io.rangeview.request.ConditionalBatchResult;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -13,6 +14,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.request.SessionSequence;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
+import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.transaction.SerialOrderSearch.CellId;
 import io.rangeview.table.transaction.SerialOrderSearch.Operation;
 import io.rangeview.table.transaction.SerialOrderSearch.Outcome;
@@ -27,12 +29,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A few writes on new rows of {@link ScriptedRanges}, whose attempts and messages arrive in a random order. */
 final class PipelineHistory {
     private static final int RANGE_COUNT = 4;
+    private static final int MAX_READ_COUNT = 3;
     private static final long MAX_NODE_OFFSET_MICROS = 200_000;
     private static final long CLIENT_OFFSET_MICROS = 300_000;
+
+    private static final long FAST_CLIENT_OFFSET_MICROS = 1_000_000;
 
     enum Feature {
         /** Writes to one partition. */
@@ -51,19 +57,27 @@ final class PipelineHistory {
         /** Client 1 is an ordered session whose writes time out. */
         ORDERED_SESSION,
         /** No client declares its timestamps. */
-        STOCK_DRIVER
+        STOCK_DRIVER,
+        /** Writes append to a list instead of setting the second column. */
+        LISTS,
+        /** Other clients read single partitions. */
+        READS,
+        /** The nodes' clocks agree, and the clients' are a second ahead, so that only the arrivals bound a write's issue. */
+        FAST_CLIENTS
     }
 
     private record Request(Operation operation, WriteTimestamp timestamp, long issueMicros) {}
 
     private final ScriptedRanges ranges = new ScriptedRanges();
     private final List<Operation> operations = new ArrayList<>();
+    private final List<Operation> reads = new ArrayList<>();
     private final List<Request> undeliveredAttempts = new ArrayList<>();
     private final Map<CellId, String> storedValues = new HashMap<>();
     private final Random random;
     private final Set<Feature> features;
     private final int usedRangeCount;
     private final int stopCount;
+    private final int secondColumn;
     private int step;
 
     PipelineHistory(long seed, int featureVersion, Set<Feature> features) {
@@ -73,11 +87,15 @@ final class PipelineHistory {
         this.stopCount = has(Feature.SPARSE) ? 1 : 1 + random.nextInt(2);
         ranges.featureVersion = featureVersion;
         ranges.checksRecovery = seed % 50 == 0;
+        this.secondColumn = has(Feature.LISTS) ? ScriptedRanges.WAYPOINTS : NOTE;
+        if (has(Feature.LISTS)) {
+            ranges.addListColumn();
+        }
         runHistory();
     }
 
     boolean hasSerialOrder() {
-        return new SerialOrderSearch(operations, storedValues).hasSerialOrder();
+        return new SerialOrderSearch(listAllOperations(), storedValues).hasSerialOrder();
     }
 
     long countFailedWrites() {
@@ -89,7 +107,13 @@ final class PipelineHistory {
     @Override
     public String toString() {
         return storedValues
-                + operations.stream().map(operation -> "\n  " + operation).collect(Collectors.joining());
+                + listAllOperations().stream()
+                        .map(operation -> "\n  " + operation)
+                        .collect(Collectors.joining());
+    }
+
+    private List<Operation> listAllOperations() {
+        return Stream.concat(operations.stream(), reads.stream()).toList();
     }
 
     private void runHistory() {
@@ -107,6 +131,9 @@ final class PipelineHistory {
         while (operations.size() < writeCount || !undeliveredAttempts.isEmpty() || !ranges.messages.isEmpty()) {
             step++;
             ranges.advanceTime(random.nextInt(10) == 0 ? 3_000 : 10);
+            if (has(Feature.READS) && reads.size() < MAX_READ_COUNT && random.nextInt(4) == 0) {
+                readPartition(random.nextInt(usedRangeCount));
+            }
             int choice = random.nextInt(10);
             if (choice < 3 && operations.size() < writeCount) {
                 boolean isOther = has(Feature.OTHER_CLIENTS) && (has(Feature.PIPELINE) || random.nextBoolean());
@@ -138,6 +165,28 @@ final class PipelineHistory {
         storedValues.values().removeIf(Objects::isNull);
     }
 
+    /** A read would wait for the partition's intents. One between an overtake and its late write misses that write, which is a known issue. */
+    private void readPartition(int partition) {
+        boolean hasLateWrite = operations.stream()
+                .anyMatch(late -> late.outcome == Outcome.PENDING
+                        && operations.stream()
+                                .anyMatch(later -> later.client == late.client
+                                        && later.issueStep > late.issueStep
+                                        && !later.deliverySteps.isEmpty()));
+        if (hasLateWrite || ranges.getIntents(partition).hasIntents()) {
+            return;
+        }
+        Operation read = new Operation(-1 - reads.size(), null, List.of(), step);
+        for (int stop = 1; stop <= stopCount; stop++) {
+            for (int column : List.of(DEPOT, secondColumn)) {
+                read.readValues.put(new CellId(partition, stop, column), ranges.readValue(partition, stop, column));
+            }
+        }
+        read.outcome = Outcome.APPLIED;
+        read.answerStep = step++;
+        reads.add(read);
+    }
+
     private void issueWrite(long client) {
         boolean hasCondition = has(Feature.CONDITIONS) && random.nextInt(5) == 0;
         boolean isOrdered = has(Feature.ORDERED_SESSION) && client == 1;
@@ -146,6 +195,9 @@ final class PipelineHistory {
         boolean isDelete = !hasCondition && random.nextInt(8) == 0;
         Operation operation =
                 new Operation(writerId, isDelete ? null : "w" + operations.size(), drawCells(isDelete), step);
+        operation.appendedCells = operation.cells.stream()
+                .filter(cell -> !isDelete && cell.column() == ScriptedRanges.WAYPOINTS)
+                .toList();
         if (hasCondition) {
             operation.testedCell = new CellId(operation.cells.getFirst().partition(), TestWrites.STOP, DEPOT);
             operation.expectedValue = ranges.readValue(operation.testedCell.partition(), TestWrites.STOP, DEPOT);
@@ -156,7 +208,8 @@ final class PipelineHistory {
                     .filter(earlier -> earlier.client == client && earlier.outcome == Outcome.PENDING)
                     .forEach(earlier -> earlier.outcome = Outcome.UNKNOWN);
         }
-        long micros = ranges.getNowMicros() + (writerId % 3 - 1) * CLIENT_OFFSET_MICROS;
+        long micros = ranges.getNowMicros()
+                + (has(Feature.FAST_CLIENTS) ? FAST_CLIENT_OFFSET_MICROS : (writerId % 3 - 1) * CLIENT_OFFSET_MICROS);
         Attempt.Declaration declaration =
                 has(Feature.STOCK_DRIVER) ? Attempt.Declaration.NONE : Attempt.Declaration.MONOTONIC;
         Attempt attempt = new Attempt(
@@ -186,7 +239,7 @@ final class PipelineHistory {
                 int columnMask = isDelete ? 3 : has(Feature.SPARSE) ? 1 + random.nextInt(2) : 1 + random.nextInt(3);
                 for (int bit = 0; bit < 2 && (stopMask >> (stop - 1) & 1) != 0; bit++) {
                     if ((columnMask >> bit & 1) != 0) {
-                        cells.add(new CellId(partition, stop, bit == 0 ? DEPOT : NOTE));
+                        cells.add(new CellId(partition, stop, bit == 0 ? DEPOT : secondColumn));
                     }
                 }
             }
@@ -212,10 +265,17 @@ final class PipelineHistory {
                             cell.partition() == partition && (operation.value != null || cell.column() == DEPOT))
                     .map(cell -> operation.value == null
                             ? new RowOperation.DeleteRow(List.of(Values.encodeInt(cell.row())))
-                            : update(cell.row(), cell.column(), operation.value))
+                            : operation.appendedCells.contains(cell)
+                                    ? createAppend(cell, operation.value)
+                                    : update(cell.row(), cell.column(), operation.value))
                     .toArray(RowOperation[]::new);
-            PartitionWrite part =
-                    TestWrites.createWrite(partition, request.timestamp().withIssueTime(issueTime), rows);
+            PartitionWrite part = new PartitionWrite(
+                    TestRange.TABLE_ID,
+                    has(Feature.LISTS) ? 2 : 1,
+                    ScriptedRanges.getPartitionKey(partition),
+                    List.of(rows),
+                    request.timestamp().withIssueTime(issueTime),
+                    false);
             parts.add(
                     operation.testedCell != null && parts.isEmpty()
                             ? TestWrites.requireDepot(part, operation.expectedValue)
@@ -226,6 +286,16 @@ final class PipelineHistory {
                         .thenApply(ConditionalBatchResult.APPLIED::equals)
                 : ranges.write(parts.getFirst()).thenApply(Objects::isNull);
         result.whenComplete((isApplied, failure) -> recordAnswer(operation, isApplied, failure));
+    }
+
+    private static RowOperation createAppend(CellId cell, String element) {
+        byte[] elements = Values.encodeElements(List.of(Values.encodeText(element)));
+        return new RowOperation.Upsert(
+                List.of(Values.encodeInt(cell.row())),
+                false,
+                List.of(),
+                List.of(new ElementUpdate(cell.column(), ElementUpdate.Kind.ADD, null, elements)),
+                0);
     }
 
     /** As a driver does, the client takes the first answer. */

@@ -16,6 +16,7 @@ import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
+import io.rangeview.request.transaction.WriterTimes;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.transaction.ScriptedRanges.Message;
@@ -115,7 +116,7 @@ final class RealTimeOrderTest {
         RankSequencer sequencer = new RankSequencer(ranges, new RangeLayout(4));
         for (int stoppedRange = 0; stoppedRange < 3; stoppedRange++) {
             for (int count = 0; count < 200; count++) {
-                var vote = sequencer.reserveRank(new TransactionId(1, count, 0, 0), 1, 0);
+                var vote = sequencer.reserveRank(new TransactionId(1, count, 0, 0), 1, WriterTimes.NONE);
                 ranges.deliverAll(isInRange(stoppedRange).negate());
                 assertThat(vote).isCompleted();
             }
@@ -129,10 +130,10 @@ final class RealTimeOrderTest {
     void reservedRankExceedsAnEarlierOneFromAnotherMajority() {
         TransactionId id = new TransactionId(1, 0, 0, 0);
         ranges.sendRequest(0, new ReserveRank(id, 1000), 0);
-        var first = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1, 0);
+        var first = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1, WriterTimes.NONE);
         ranges.deliverAll(isInRange(2).negate());
         ranges.messages.clear();
-        var second = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1, 0);
+        var second = new RankSequencer(ranges, new RangeLayout(4)).reserveRank(id, 1, WriterTimes.NONE);
         ranges.deliverAll(isInRange(0).negate());
 
         assertThat(second.resultNow().rank()).isGreaterThan(first.resultNow().rank());

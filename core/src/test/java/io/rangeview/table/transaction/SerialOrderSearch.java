@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Searches for a serial order of whole writes that explains the stored values and the results of conditions. The order keeps
+ * Searches for a serial order of whole writes that explains the stored values, the reads and the results of conditions. The order keeps
  * real time, and each client's order on shared rows. A refused write is not in it, and one with an unknown outcome is optional.
  *
  * <p>Two writes of a client have no order in a row where the client overwrites the second again, because nothing can show it.
@@ -46,6 +46,12 @@ public record SerialOrderSearch(List<Operation> operations, Map<CellId, String> 
 
         public String expectedValue;
 
+        /** Those of {@link #cells} that are lists, to which it appends its value. A list's value is the concatenation of its elements. */
+        public List<CellId> appendedCells = List.of();
+
+        /** What a read has returned, with null values. A read has no {@link #cells}. */
+        public final Map<CellId, String> readValues = new HashMap<>();
+
         /** Whether it follows its client's earlier writes to its partitions, as in an ordered session. */
         public boolean ordersPartitions;
 
@@ -59,6 +65,7 @@ public record SerialOrderSearch(List<Operation> operations, Map<CellId, String> 
         @Override
         public String toString() {
             return "client " + client + " sets " + cells + " to " + value
+                    + (readValues.isEmpty() ? "" : ", reads " + readValues)
                     + (testedCell == null ? "" : " if " + testedCell + " = " + expectedValue) + ": issued " + issueStep
                     + ", delivered " + deliverySteps + ", " + outcome
                     + (answerStep == Long.MAX_VALUE ? "" : " " + answerStep);
@@ -91,11 +98,19 @@ public record SerialOrderSearch(List<Operation> operations, Map<CellId, String> 
             if (others.stream().anyMatch(other -> mustPrecede(other, operation))) {
                 continue;
             }
+            if (operation.readValues.entrySet().stream()
+                    .anyMatch(read -> !Objects.equals(values.get(read.getKey()), read.getValue()))) {
+                continue;
+            }
             boolean isMet = operation.testedCell == null
                     || Objects.equals(values.get(operation.testedCell), operation.expectedValue);
             Map<CellId, String> newValues = new HashMap<>(values);
             if (isMet) {
-                operation.cells.forEach(cell -> newValues.compute(cell, (_, _) -> operation.value));
+                operation.cells.forEach(cell -> newValues.compute(
+                        cell,
+                        (_, old) -> old != null && operation.appendedCells.contains(cell)
+                                ? old + operation.value
+                                : operation.value));
             }
             if (isMet == (operation.outcome != Outcome.CONDITION_FAILED) && hasSerialOrder(others, newValues)) {
                 return true;
@@ -124,6 +139,7 @@ public record SerialOrderSearch(List<Operation> operations, Map<CellId, String> 
                 .anyMatch(later -> later.client == operation.client
                         && later.issueStep > operation.issueStep
                         && later.outcome != Outcome.REFUSED
-                        && later.cells.contains(cell));
+                        && later.cells.contains(cell)
+                        && !later.appendedCells.contains(cell));
     }
 }

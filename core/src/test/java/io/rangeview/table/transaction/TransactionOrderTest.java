@@ -18,7 +18,6 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -176,12 +175,12 @@ final class TransactionOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0", "3"})
-    void overtakenBatchReplacesOnlyWhatCertainlyPrecededItInItsOvertakesPartition(int pauseSeconds) {
+    @CsvSource({"0", "30"})
+    void overtakenBatchReplacesOnlyWhatCertainlyPrecededItInItsOvertakesPartition(int pauseMillis) {
         ranges.coordinatorOffsetMicros = 20_000;
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 0, 3);
         ranges.deliverAll();
-        ranges.runFor(Duration.ofSeconds(pauseSeconds), _ -> true);
+        ranges.advanceTime(1000L * pauseMillis);
         ranges.coordinatorOffsetMicros = 0;
         var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         WriteTimestamp timestamp = createTimestamp(CLIENT, 0);
@@ -190,7 +189,7 @@ final class TransactionOrderTest {
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        if (pauseSeconds == 0) {
+        if (pauseMillis == 0) {
             assertRefused(result);
             assertThat(readDepots()).containsExactly("acknowledged", null);
         } else {
@@ -214,27 +213,26 @@ final class TransactionOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0", "3"})
-    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOneOrIsRefused(int pauseSeconds) {
+    @CsvSource({"0", "30"})
+    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOneOrIsRefused(int pauseMillis) {
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 1, 3);
         ranges.deliverAll();
-        ranges.runFor(Duration.ofSeconds(pauseSeconds), _ -> true);
+        ranges.advanceTime(1000L * pauseMillis);
         ranges.coordinatorOffsetMicros = -20_000;
         var result = startBatch(createTimestamp(CLIENT, 0), "overtaken", 0, 1);
         startBatch(createTimestamp(CLIENT, 0), "later", 0, 2);
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        if (pauseSeconds == 0) {
+        if (pauseMillis == 0) {
             assertRefused(result);
         }
-        assertThat(readDepots()).containsExactly("later", pauseSeconds == 0 ? "acknowledged" : "overtaken");
+        assertThat(readDepots()).containsExactly("later", pauseMillis == 0 ? "acknowledged" : "overtaken");
     }
 
     /** The other client's batch shares the partition of the overtake, or only the other one. */
     @ParameterizedTest
     @CsvSource({"0", "1"})
-    @ExpectedFailure(message = "[result of the overtaken batch]")
     void overtakenBatchReplacesWhatWasAcknowledgedJustBeforeItsIssue(int sharedRange) {
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", sharedRange, 3);
         ranges.deliverAll();

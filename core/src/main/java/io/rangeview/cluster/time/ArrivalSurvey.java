@@ -1,0 +1,17 @@
+package io.rangeview.cluster.time;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Bounds the time at which a client's writes first reached any node. Thread-safe. */
+public interface ArrivalSurvey {
+    /** Call this before the write reads the cluster time or is sent to a range. */
+    void recordArrival(long writerId, long timestampMicros);
+
+    /**
+     * Returns {@link ArrivalBound#computeEarliestMicros} for all nodes, or {@code knownMicros} if one does not answer. It never fails.
+     *
+     * @param targetMicros an earlier round suffices if its result exceeds this
+     */
+    CompletableFuture<Long> findEarliestMicros(
+            long writerId, long timestampMicros, long knownMicros, long targetMicros);
+}
