@@ -48,8 +48,8 @@ The model that wrote the fixes gave these arguments, and a second one checked th
 | Case | First history | Second history | Checked |
 | --- | --- | --- | --- |
 | A Cassandra row with only a key | Inserted before a delete that is still in flight | Inserted after that delete | Cassandra's `writetime` and `ttl` refuse key columns, so both give one export. Its data files hold the marker, so this is a limit of copying over CQL only ([markers](../bugs/import-export/key-only-row-times.md)) |
-| An append with a distant `USING TIMESTAMP` that equals a copied element | A dual write, whose first half the copy has read | A second append by an application whose timestamp is a constant | The target gets the same copy and the same append. `TransferTimesIT` has both histories, which need one element and two. Not checked by a second model |
-| An apostrophe in a CSV file with the quotes of an export | An export of `-x` | Another program's file with the text `'-x` | The bytes are equal. Refusing both would refuse the exports of every release. Not checked by a second model |
+| An append with a distant `USING TIMESTAMP` that equals a copied element | A dual write, whose first half the copy has read | A second append by an application whose timestamp is a constant | The target gets the same copy and the same append. `TransferTimesIT` has both histories, which need one element and two. A second model has checked this |
+| An apostrophe in a CSV file with the quotes of an export | An export of `-x` | Another program's file with the text `'-x` | The bytes are equal. Refusing both would refuse the exports of every release. A second model has checked this |
 | A line above a CSV header | A title | A row with only a text key | The lines are equal. But reporting the line and exiting 1 costs only the exit code, so nothing need be lost silently |
 
 ## A third review
