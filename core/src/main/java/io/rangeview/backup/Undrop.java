@@ -1,5 +1,7 @@
 package io.rangeview.backup;
 
+import java.util.concurrent.CompletionException;
+import io.rangeview.request.RequestException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -112,13 +114,36 @@ public record Undrop(Database database, CommandOrigin origin) {
                         throw createSuccessorConflict(table, "has new rows");
                     }
                     return database.changeSchema(
-                            schema -> swapTables(schema, removal, table, successor, displaced), origin);
-                })
-                .thenCompose(_ -> hasRows(displaced))
+                                    schema -> swapTables(schema, removal, table, successor, displaced), origin)
+                            .thenCompose(_ -> dropIfEmpty(displaced, names))
+                            .exceptionally(failure -> {
+                                throw describeSwapFailure(failure, displaced);
+                            });
+                });
+    }
+
+    private CompletableFuture<Result> dropIfEmpty(Table displaced, List<String> names) {
+        return hasRows(displaced)
                 .thenCompose(hasRows -> hasRows
                         ? completedFuture(new Result(names, displaced.getQualifiedName(), List.of()))
                         : database.changeSchema(schema -> schema.withTables(listOtherTables(schema, displaced)))
                                 .thenApply(_ -> new Result(names, null, List.of())));
+    }
+
+    /** Unless the swap was refused, acknowledged rows may be in {@code displaced}, where the operator would not look for them. */
+    private RuntimeException describeSwapFailure(Throwable failure, Table displaced) {
+        Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+        Table current = database.getMetadata().schema().findTable(displaced.id());
+        boolean mayBeSwapped = (current != null && current.name().equals(displaced.name()))
+                || (cause instanceof RequestException exception && exception.getKind() == RequestException.Kind.TIMEOUT);
+        if (!mayBeSwapped) {
+            return new CompletionException(cause);
+        }
+        return new RequestException(
+                RequestException.Kind.TIMEOUT,
+                "the undrop may have taken effect. If the table " + displaced.getQualifiedName()
+                        + " exists, it has any rows that were written during the undrop: "
+                        + BackupException.fromFailure(cause).getMessage());
     }
 
     /** The retained rows get the options and views of {@code successor}. */

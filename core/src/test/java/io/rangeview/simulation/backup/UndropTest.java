@@ -127,6 +127,23 @@ class UndropTest {
     }
 
     @Test
+    void failureAfterTheSwapNamesTheDisplacedTable() {
+        writeRows();
+        Table successor = truncateTable();
+        String displacedName = "displaced_" + successor.id();
+        var undrop = cluster.call(
+                cluster.getMachine(0),
+                node -> new Undrop(node.getDatabase(), CommandOrigin.INTERNAL).undropTable(NAME, NAME));
+        cluster.waitUntil(
+                "the swap is committed",
+                () -> cluster.getMachine(0).getMetadata().schema().findTable(Shipments.KEYSPACE, displacedName) != null);
+
+        cluster.getCluster().getNetwork().isolate(cluster.getMachine(0).getAddress());
+
+        assertThatThrownBy(() -> cluster.waitFor(undrop)).hasMessageContaining("freight." + displacedName);
+    }
+
+    @Test
     void keepsWriteThatFollowsCheckOfSuccessor() {
         List<String> expectedRows = writeRows();
         Table successor = truncateTable();
