@@ -1,5 +1,6 @@
 package io.rangeview.server;
 
+import io.rangeview.server.directory.SoleNodeRepair;
 import io.rangeview.admin.service.AdminServer;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.ClusterIdentity;
@@ -203,6 +204,8 @@ final class NodeInstance {
         FeatureVersionFile versionFile = new FeatureVersionFile(directory.getPath());
         versionFile.checkIsSupported(featureVersions);
         addResource(diskMeter).startSampling();
+        SoleNodeRepair.repairFiles(
+                directory, configuration.clusterDirectory(), clusterIdentity.clusterId(), configuration.getInternodeAddress());
         boolean hasNameMoved = directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress());
         if (hasNameMoved) {
             LOGGER.info(

@@ -1,5 +1,7 @@
 package io.rangeview.server;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -41,6 +43,35 @@ class UnreadableFileTest {
             assertThat(cluster.getDataDirectory(1)).isDirectoryNotContaining("glob:**/set-aside-*");
             Files.move(originalFile, file, StandardCopyOption.ATOMIC_MOVE);
             cluster.waitUntilHealthy();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", "identity"})
+    void aSoleNodeKeepsItsRowsAfterAChecksumError(String fileName) throws IOException, InterruptedException {
+        try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
+            try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
+                session.execute(
+                        "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+                session.execute("CREATE TABLE k.t (id int PRIMARY KEY)");
+                session.execute("INSERT INTO k.t (id) VALUES (1)");
+            }
+            cluster.stopNode(1);
+            Path file = cluster.getDataDirectory(1).resolve(fileName);
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, content);
+            Path setAsideDirectory = cluster.getDataDirectory(1).resolve("set-aside-1");
+
+            cluster.startNode(1);
+            cluster.waitUntil(() -> Files.exists(setAsideDirectory)
+                    || cluster.getClient(1).describeNode().serving());
+
+            assertThat(setAsideDirectory).doesNotExist();
+            cluster.waitUntilHealthy();
+            try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
+                assertThat(session.execute("SELECT id FROM k.t").all()).hasSize(1);
+            }
         }
     }
 

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * lock          held by the process that uses the directory
  * identity      {@link NodeIdentity}
  * metadata      the cluster metadata that this node has published
+ * damaged-metadata {@link SoleNodeRepair}
  * log/          the Raft log
  * base/, view/  the two stores; see also {@link StoreRecovery}
  * untrusted     the reason why the entries above must not be used again
@@ -57,6 +58,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String LOCK_FILE = "lock";
     static final String IDENTITY_FILE = "identity";
     static final String METADATA_FILE = "metadata";
+    private static final String DAMAGED_METADATA_FILE = "damaged-metadata";
     private static final String UNTRUSTED_FILE = "untrusted";
     private static final String LOG_DIRECTORY = "log";
     private static final String SET_ASIDE_PREFIX = "set-aside-";
@@ -287,6 +289,19 @@ public final class DataDirectory implements AutoCloseable {
         NodeIdentity identity = new NodeIdentity(clusterId, nodeId, isFounder, false, null);
         writeFile(IDENTITY_FILE, identity.toBytes());
         return identity;
+    }
+
+    void replaceIdentity(NodeIdentity identity) {
+        writeFile(IDENTITY_FILE, identity.toBytes());
+    }
+
+    /** Returns the file's new path. */
+    Path moveDamagedMetadata() {
+        try {
+            return Files.move(getMetadataFile(), path.resolve(DAMAGED_METADATA_FILE), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot move " + getMetadataFile() + ": " + exception, exception);
+        }
     }
 
     private void writeIdentity(UUID clusterId, NodeIdentity identity, boolean hasStarted, NodeLocation location) {
