@@ -11,7 +11,10 @@ If it applies a condition that another leader has proposed, it starts its replac
 
 **Rejected.** A refusal alone would fail conditions for good while one marked replica of three leads, and would let two marked followers outvote an intact leader.
 
-**Not covered.** Two marked replicas can still outvote the third after a plain write to a row that both lack. The same holds if both crash between storing a condition's batch and storing the start of their replacement.
+**Plain writes.** Two marked replicas also outvoted the third after a plain write to a row that both lacked, in all three positions of the leader. Now a marked replica never sends a majority chain, and starts its
+replacement at the first mismatch with an undamaged voter. That covers every kind of entry. Replacing it at each write to the table was rejected: a dry run under load would then be a repair.
+
+**Not covered.** Two marked replicas still confirm each other's view deltas until the third's report arrives. Their replacement rebuilds those view rows.
 
 **Tests.** `ConditionAfterDryRunTest`, with one node, and with one, two and three marked replicas of three. The simulation's `allowDriftMarks` accepted any wait for damaged rows. It now accepts only that of a named machine, while it stores that range's marks.
 

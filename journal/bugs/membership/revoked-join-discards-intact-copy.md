@@ -15,6 +15,10 @@ Damage that the scan finds is repaired from the joining node as soon as that run
 
 **Limit.** The check and the removal are not atomic. Damage that arises after a range's scan is not seen by it, and can cost the intact copy. Once detected, it [stops a shrink](shrink-discards-intact-copy.md) that has not begun to change voters, and [the override does not accept it](../security/revocation-accepts-damage.md).
 
+No check can close that interval. Take damage to a row just after its range's scan has read it. In one history it occurs before the removal commits, and in the other just after. No node reads the row in between, so
+all nodes get the same input, and a second scan only moves the interval. The second history is the ordinary loss of a sole replica, which the operator has asked for. The first has the same outcome: the damage is refused
+once it is detected, and the removal does not touch the unreachable node's disk. This is an argument, and has no test.
+
 **Tests.** The four `SingleReplicaTest` cases that name the survivor check, `JoiningNodeRemovalTest`, `StatusExchangeTest.pollsEachSurvivorCheckOnItsOwnNode`.
 One of them fails for each of these when it is removed: the scan, the disk's verification, the wait for unconfirmed writes, and the admin API's call.
 

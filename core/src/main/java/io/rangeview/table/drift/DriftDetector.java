@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * auditing  -> audited    the rows match their digests, and the candidates are listed
  * audited   -> agreed     as from disputed, which an auditing replica can too
  * any       -> discarded  it differs from a chain on which a majority agrees
+ * any       -> discarded  a dry run has marked it, and it differs from an undamaged voter
  * auditing  -> discarded  its rows do not match their digests
  * audited   -> discarded  it has failed, and a contradicting voter has passed
  * </pre>
@@ -53,6 +54,9 @@ public final class DriftDetector {
 
         /** Returns whether the replica has reported drift before, and serves because no snapshot arrived. */
         boolean isSuspect();
+
+        /** Returns whether a dry run has found that the rows of a table do not match their digest. */
+        boolean hasDriftMarks();
     }
 
     /** What the caller must do. */
@@ -72,7 +76,7 @@ public final class DriftDetector {
          */
         void startAudit(long majorityIndex);
 
-        /** Confirms the leadership, lists the unmerged candidates after {@link #getMajorityIndex} without a scan, and calls {@link #handlePassedEntryAudit} if there is none. */
+        /** Confirms the leadership, lists the unmerged candidates after {@link #getMajorityIndex} and calls {@link #handlePassedEntryAudit} if there is none. It scans the rows first if unconfirmed entries have changed any. */
         void startEntryAudit();
 
         /** Closes the replica, and replaces its rows with a snapshot. */
@@ -143,6 +147,10 @@ public final class DriftDetector {
     /** As {@link #getVerifiedIndex}, without the entries that the replica has served as a {@link SoleSurvivor}. */
     public long getConfirmedIndex() {
         return getConfirmedMatch().index();
+    }
+
+    public long getConfirmedChain() {
+        return getConfirmedMatch().chain();
     }
 
     /** Returns whether only witnesses are left beside this replica, or a returning one has not matched its chain yet. */
@@ -256,6 +264,9 @@ public final class DriftDetector {
             addMatch(senderId, new Match(report.index(), ownChain));
         } else if (report.kind() == ChainReport.Kind.MAJORITY && !report.isSenderDamaged()) {
             actions.discardRows("its delta chain differs from the majority's at index " + report.index());
+        } else if (!report.isSenderDamaged() && !local.isDamaged() && local.hasDriftMarks()) {
+            // Its chain is no evidence, so two such replicas must not form a majority against an intact one.
+            actions.discardRows("a dry run has found drift in it, and its delta chain differs from that of node " + senderId);
         } else if (!report.isSenderDamaged() || local.isDamaged()) {
             // The chain of a damaged replica is no evidence against an undamaged one.
             handleMismatch(senderId, report);
@@ -383,7 +394,7 @@ public final class DriftDetector {
 
     private void sendMajorityChain(long recipientId) {
         Match match = matches.getMajorityMatch();
-        if (match.index() > 0) {
+        if (match.index() > 0 && !local.hasDriftMarks()) {
             actions.sendMajorityChain(recipientId, match.index(), match.chain());
         }
     }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * inactive -> auditing  it leads, entries are unconfirmed, and the other replicas are unreachable or have reported no chain for 2 s
- * auditing -> serving   a quorum has confirmed that it leads, and no entry since the last match of a majority is an unmerged candidate
+ * auditing -> serving   a quorum has confirmed that it leads, no entry since the last match of a majority is an unmerged candidate,
+ *                       and the rows match their digests if unconfirmed entries have changed any
  * any      -> inactive  another replica has matched all that it has served, or it may no longer serve alone
  * </pre>
  *

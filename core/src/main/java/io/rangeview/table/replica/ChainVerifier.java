@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import org.jspecify.annotations.Nullable;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -51,6 +52,9 @@ public final class ChainVerifier {
     private long lastMajorityNanos;
     private boolean hasLoggedDispute;
     private long loggedMissedIndex;
+    private boolean isSurvivorScanRunning;
+    /** The confirmed chain, if the last audit of a sole survivor has omitted the scan because no row had changed since. */
+    private @Nullable Long unscannedChain;
 
     ChainVerifier(ReplicaEnvironment environment, ChainSender sender, BaseReplica replica, ReplicaObserver observer) {
         this.environment = environment;
@@ -196,6 +200,10 @@ public final class ChainVerifier {
         if (index > getVerifiedIndex()) {
             followerLag.recordReport(index, runtime.getNowNanos());
         }
+        if (unscannedChain != null && unscannedChain != chain) {
+            unscannedChain = null;
+            detector.cancelEntryAudit();
+        }
         detector.handleOwnChain(index, chain);
         return createReport(kind, index, chain);
     }
@@ -292,6 +300,11 @@ public final class ChainVerifier {
         public boolean isSuspect() {
             return replica.getMember().isSuspect();
         }
+
+        @Override
+        public boolean hasDriftMarks() {
+            return replica.getMember().hasDriftMarks(replica);
+        }
     }
 
     private final class DetectorActions implements DriftDetector.Actions {
@@ -346,10 +359,29 @@ public final class ChainVerifier {
             replica.requestReadIndex(readIndex -> {
                 if (readIndex < 0 || replica.isClosed()) {
                     detector.cancelEntryAudit();
-                } else {
+                } else if (replica.getAppliedChain() == detector.getConfirmedChain()) {
+                    unscannedChain = replica.getAppliedChain();
                     auditEntries();
+                } else if (!isSurvivorScanRunning) {
+                    unscannedChain = null;
+                    isSurvivorScanRunning = true;
+                    new SelfCheck(environment, replica.getStore(), replica.getMember(), this::handleSurvivorScan)
+                            .startCheck(true);
                 }
             });
+        }
+
+        /** A write to a drifted row gives wrong view deltas, and only the table's digest shows that without another replica. */
+        private void handleSurvivorScan(SelfCheck.@Nullable Result check) {
+            isSurvivorScanRunning = false;
+            if (replica.isClosed()) {
+                return;
+            }
+            if (check == null || !check.damagedTables().isEmpty()) {
+                replica.reportDrift("no other replica confirms its last entries, and its rows do not match their digests");
+            } else if (detector.isSoleSurvivor()) {
+                auditEntries();
+            }
         }
 
         private void auditEntries() {

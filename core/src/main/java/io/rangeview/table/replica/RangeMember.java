@@ -239,7 +239,7 @@ public final class RangeMember implements StateMachine {
         return driftedTableIds.contains(tableId);
     }
 
-    private boolean hasDriftMarks(BaseReplica servingReplica) {
+    boolean hasDriftMarks(BaseReplica servingReplica) {
         return !driftedTableIds.isEmpty()
                 && servingReplica.getSchema().listBaseTableIds().stream().anyMatch(driftedTableIds::contains);
     }

@@ -19,7 +19,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +35,6 @@ final class SoleSurvivorDriftTest {
             SimulatedProcess.SMALL_LOG_OPTIONS);
 
     @Test
-    @ExpectedFailure(message = "[drivers in the view]")
     void viewHasTheUpdatedRowOnceOrIsRefused() {
         Machine leader = findReplica(cluster, 0, 0);
         Machine survivor = findReplica(cluster, 0, 2);

@@ -64,6 +64,27 @@ final class ConditionAfterDryRunTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void twoMarkedReplicasDoNotOutvoteTheIntactOneAfterAPlainWrite(int intactOffset) {
+        ScriptedCluster cluster = createCluster(3);
+        int intactIndex = (cluster.findLeaderIndex() + intactOffset) % 3;
+        markReplicas(cluster, IntStream.range(0, 3).filter(index -> index != intactIndex));
+        var assignment = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(2));
+        var update = new PartitionWrite(
+                Shipments.TABLE.id(), 1, KEY, List.of(new RowOperation.Upsert(KEY, false, List.of(assignment))), WriteTimestamp.NONE, true);
+
+        cluster.callNode(0, node -> node.getDatabase().write(update).handle((_, _) -> true));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getMachine(intactIndex).getStatus().counters())
+                .as("counters of the intact replica")
+                .containsEntry("drifted_base_replicas", 0L);
+        for (int index = 0; index < 3; index++) {
+            assertThat(cluster.countRows(index, Shipments.TABLE)).isOne();
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void oneMarkedReplicaOfThreeFailsNoCondition(int markedOffset) {
         ScriptedCluster cluster = createCluster(3);

@@ -408,6 +408,11 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     }
 
     @Override
+    public boolean hasDriftMarks() {
+        return false;
+    }
+
+    @Override
     public boolean isSuspect() {
         return isSuspect;
     }
