@@ -1,7 +1,5 @@
 package io.rangeview.backup;
 
-import java.util.concurrent.CompletionException;
-import io.rangeview.request.RequestException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +8,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.coordinator.Database;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Removal;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -108,18 +108,16 @@ public record Undrop(Database database, CommandOrigin origin) {
     private CompletableFuture<Result> replaceSuccessor(Removal removal, Table table, Table successor) {
         List<String> names = List.of(table.getQualifiedName());
         Table displaced = successor.withName(successor.keyspace(), "displaced_" + successor.id());
-        return hasRows(successor)
-                .thenCompose(hasRows -> {
-                    if (hasRows) {
-                        throw createSuccessorConflict(table, "has new rows");
-                    }
-                    return database.changeSchema(
-                                    schema -> swapTables(schema, removal, table, successor, displaced), origin)
-                            .thenCompose(_ -> dropIfEmpty(displaced, names))
-                            .exceptionally(failure -> {
-                                throw describeSwapFailure(failure, displaced);
-                            });
-                });
+        return hasRows(successor).thenCompose(hasRows -> {
+            if (hasRows) {
+                throw createSuccessorConflict(table, "has new rows");
+            }
+            return database.changeSchema(schema -> swapTables(schema, removal, table, successor, displaced), origin)
+                    .thenCompose(_ -> dropIfEmpty(displaced, names))
+                    .exceptionally(failure -> {
+                        throw describeSwapFailure(failure, displaced);
+                    });
+        });
     }
 
     private CompletableFuture<Result> dropIfEmpty(Table displaced, List<String> names) {
@@ -135,7 +133,8 @@ public record Undrop(Database database, CommandOrigin origin) {
         Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
         Table current = database.getMetadata().schema().findTable(displaced.id());
         boolean mayBeSwapped = (current != null && current.name().equals(displaced.name()))
-                || (cause instanceof RequestException exception && exception.getKind() == RequestException.Kind.TIMEOUT);
+                || (cause instanceof RequestException exception
+                        && exception.getKind() == RequestException.Kind.TIMEOUT);
         if (!mayBeSwapped) {
             return new CompletionException(cause);
         }

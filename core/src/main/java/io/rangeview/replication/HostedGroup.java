@@ -342,6 +342,12 @@ final class HostedGroup implements RaftGroup {
         quorumWait.handlePeerStart(nodeId, node);
     }
 
+    void markUnverified() {
+        quorumWait.revokeConfirmation();
+        node.markUnverified();
+        scheduleFlush();
+    }
+
     void confirmDisks() {
         quorumWait.confirmDisks(node);
         scheduleFlush();

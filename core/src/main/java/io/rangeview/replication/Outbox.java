@@ -5,14 +5,17 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Message;
 import io.rangeview.replication.audit.DiskAudit;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Collects the messages of all groups in one loop turn, and sends one batch per peer. See {@link BatchHeader}.
@@ -31,6 +34,9 @@ final class Outbox {
      * message of a group that does not exist, which feature version 6 ignores.
      */
     static final long RECOVERY_TAG = Integer.MAX_VALUE;
+
+    /** The tag of the sender's cluster time in milliseconds, for the {@link SuspensionDetector}. It has the same form, and precedes all groups' messages. */
+    static final long TIME_TAG = RECOVERY_TAG - 1;
 
     /** A batch is sent early instead of growing beyond this, unless a single message is larger. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -54,16 +60,25 @@ final class Outbox {
 
     private final Transport transport;
     private final DiskAudit audit;
+    private final ClusterClock clock;
     private final DiskStallDetector stallDetector;
     private final IntSupplier metadataEpochSupplier;
     private final CoalescedTask deferredSender;
     private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
     private final List<Batch> pendingBatches = new ArrayList<>();
+    /** The peers that have sent a batch since they last became reachable. */
+    private final LongHashSet checkedPeerIds = new LongHashSet();
 
-    Outbox(Transport transport, DiskAudit audit, DiskStallDetector stallDetector, IntSupplier metadataEpochSupplier) {
+    Outbox(
+            Transport transport,
+            DiskAudit audit,
+            ClusterClock clock,
+            DiskStallDetector stallDetector,
+            IntSupplier metadataEpochSupplier) {
         this.metadataEpochSupplier = metadataEpochSupplier;
         this.transport = transport;
         this.audit = audit;
+        this.clock = clock;
         this.stallDetector = stallDetector;
         this.deferredSender = new CoalescedTask(
                 transport::runBeforeDeferredWrites, () -> sendPendingBatches(batch -> !batch.isUrgent));
@@ -74,7 +89,25 @@ final class Outbox {
         openBatch(peerId).isUrgent = true;
     }
 
+    /** Records whether a batch on the peer's current connection has been checked for signs that this node was reverted. */
+    void setChecked(long peerId, boolean isChecked) {
+        if (isChecked) {
+            checkedPeerIds.add(peerId);
+        } else {
+            checkedPeerIds.remove(peerId);
+        }
+    }
+
+    /**
+     * Drops entries and read requests for an unchecked peer, which Raft repeats. A reverted leader could send other entries under
+     * the indexes and term that it has forgotten, and a reverted voter's request could confirm a deposed leader.
+     */
     void addMessage(long peerId, int groupId, int epoch, Message message) {
+        if ((message instanceof Message.Append || message instanceof Message.ReadIndexRequest)
+                && !checkedPeerIds.contains(peerId)) {
+            addHeader(peerId);
+            return;
+        }
         Batch batch = openBatch(peerId);
         long entryBytes = countEntryBytes(message);
         if (batch.entryBytes > 0 && batch.entryBytes + entryBytes > MAX_BATCH_BYTES) {
@@ -134,11 +167,18 @@ final class Outbox {
     }
 
     private void writeBatch(Batch batch, ByteWriter out) {
-        audit.createHeader(batch.peerId, stallDetector.isStalled()).writeTo(out);
+        audit.createHeader(batch.peerId, stallDetector.isStalled(), !checkedPeerIds.contains(batch.peerId))
+                .writeTo(out);
         int metadataEpoch = metadataEpochSupplier.getAsInt();
         if (metadataEpoch != 0) {
             MessageCodec.writeMessage(
                     new Message.Commit(0, 0), out.writeVarLong(RECOVERY_TAG).writeVarLong(metadataEpoch));
+        }
+        if (clock.hasAgreement()) {
+            long timeMillis = Math.max(0, TimeUnit.MICROSECONDS.toMillis(clock.getTimeMicros()));
+            MessageCodec.writeMessage(
+                    new Message.Commit(timeMillis, 0),
+                    out.writeVarLong(TIME_TAG).writeVarLong(0));
         }
         for (GroupMessage groupMessage : batch.messages) {
             out.writeVarLong(groupMessage.groupId() + GROUP_TAG_OFFSET).writeVarLong(groupMessage.epoch());

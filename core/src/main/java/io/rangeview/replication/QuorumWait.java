@@ -67,8 +67,12 @@ final class QuorumWait {
     /** The operator has confirmed only the disks of the processes that ran at that time. */
     void handlePeerStart(long nodeId, RaftNode node) {
         if (node.getMembership().isMember(nodeId)) {
-            excusedNodeIds.clear();
+            revokeConfirmation();
         }
+    }
+
+    void revokeConfirmation() {
+        excusedNodeIds.clear();
     }
 
     void verifySoleVoter(RaftNode node) {

@@ -52,6 +52,7 @@ public final class RaftHost {
     private final DiskAudit audit;
     private final DiskStallDetector stallDetector;
     private final NodeAvailability availability;
+    private final SuspensionDetector suspensionDetector;
     private final Outbox outbox;
     private final TurnScheduler scheduler;
     private final EntryBudget entryBudget;
@@ -80,7 +81,8 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog);
         stallDetector = new DiskStallDetector(raftLog);
         availability = new NodeAvailability(transport, options.getExclusionTicks());
-        outbox = new Outbox(transport, audit, stallDetector, () -> recoveryFence.getEpoch());
+        suspensionDetector = new SuspensionDetector(runtime.clusterClock(), this::handleSuspension);
+        outbox = new Outbox(transport, audit, runtime.clusterClock(), stallDetector, () -> recoveryFence.getEpoch());
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         entryBudget = new EntryBudget(runtime, raftLog);
         context = new HostContext(
@@ -246,6 +248,7 @@ public final class RaftHost {
             outbox.addHeader(senderId);
             scheduler.requestTurn();
         }
+        suspensionDetector.checkOwnTime();
         int senderEpoch = 0;
         while (isAccepted && reader.hasRemaining()) {
             long tag = reader.readVarLong();
@@ -254,9 +257,25 @@ public final class RaftHost {
             } else if (tag == Outbox.RECOVERY_TAG) {
                 senderEpoch = reader.readVarInt();
                 MessageCodec.readMessage(reader);
+            } else if (tag == Outbox.TIME_TAG) {
+                reader.readVarInt();
+                long timeMillis = MessageCodec.readMessage(reader).term();
+                suspensionDetector.checkPeerTime(senderId, TimeUnit.MILLISECONDS.toMicros(timeMillis));
             } else {
                 handleGroupMessage(senderId, senderEpoch, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
             }
+        }
+        if (isAccepted) {
+            outbox.setChecked(senderId, true);
+        }
+    }
+
+    private void handleSuspension() {
+        if (!context.isDiskNeverRestored()) {
+            LOGGER.warn(
+                    "This node's clock has missed time, as after a suspension or a revert to a snapshot, so the replicas of shard {} catch up before they count in majorities",
+                    runtime.shardIndex());
+            groups.values().forEach(HostedGroup::markUnverified);
         }
     }
 
@@ -283,6 +302,9 @@ public final class RaftHost {
         if (isReachable) {
             outbox.addHeader(nodeId);
             scheduler.requestTurn();
+        } else {
+            outbox.setChecked(nodeId, false);
+            suspensionDetector.removePeer(nodeId);
         }
         for (HostedGroup group : groups.values()) {
             group.handleReachabilityChange(nodeId, isReachable);
@@ -312,6 +334,7 @@ public final class RaftHost {
 
     private void handleTick() {
         tickNumber++;
+        suspensionDetector.checkOwnTime();
         availability.handleTick();
         if (stallDetector.handleTick()) {
             announceDiskState();

@@ -50,7 +50,21 @@ public final class TestNode {
 
     /** Starts the hosts, and opens every group that this node has held before. */
     public void start() {
-        process = new SimulatedProcess(cluster.network, address, disk, cluster.shardCount);
+        startProcess(new SimulatedProcess(cluster.network, address, disk, cluster.shardCount));
+    }
+
+    /** Keeps this node as a snapshot that includes memory, and returns the node that continues in its place. */
+    TestNode takeSnapshot() {
+        Backup backup = createBackup();
+        process.takeSnapshot();
+        var continuation = new TestNode(cluster, address);
+        continuation.restoreBackup(backup);
+        continuation.startProcess(process.createContinuation(continuation.disk));
+        return continuation;
+    }
+
+    private void startProcess(SimulatedProcess newProcess) {
+        process = newProcess;
         hosts.clear();
         replicas.clear();
         for (int shardIndex = 0; shardIndex < cluster.shardCount; shardIndex++) {

@@ -10,10 +10,12 @@ import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.transport.Transport;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One start of one node: its shards, transports and Raft log. To restart a node, call {@link #kill} or
@@ -48,6 +50,7 @@ public final class SimulatedProcess {
     private boolean isAlive = true;
     private boolean isPaused;
     private long workerDelayNanos;
+    private long snapshotNanos;
 
     public SimulatedProcess(SimulatedNetwork network, InetSocketAddress address, SimulatedDisk disk, int shardCount) {
         this(network, address, disk, shardCount, SMALL_LOG_OPTIONS);
@@ -59,6 +62,16 @@ public final class SimulatedProcess {
             SimulatedDisk disk,
             int shardCount,
             RaftLogOptions logOptions) {
+        this(network, address, disk, shardCount, logOptions, null);
+    }
+
+    private SimulatedProcess(
+            SimulatedNetwork network,
+            InetSocketAddress address,
+            SimulatedDisk disk,
+            int shardCount,
+            RaftLogOptions logOptions,
+            @Nullable Long continuedIncarnation) {
         this.simulator = network.getSimulator();
         this.network = network;
         this.address = address;
@@ -67,7 +80,7 @@ public final class SimulatedProcess {
         this.processor = new SimulatedProcessor(simulator, this::runOrPauseTask);
         this.raftLog = SegmentedRaftLog.open(
                 disk.getLogDirectory(), logOptions, simulator.getRandom().split(), this::scheduleLogWrite);
-        long incarnation = simulator.drawId();
+        long incarnation = continuedIncarnation == null ? simulator.drawId() : continuedIncarnation;
         ClusterClock clusterClock = new ClusterClock(clock);
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             ShardRuntime shard = new ShardRuntime(
@@ -111,6 +124,36 @@ public final class SimulatedProcess {
         network.recordConnectivityChange();
         pausedTasks.forEach(task -> schedule(0, task));
         pausedTasks.clear();
+    }
+
+    /**
+     * Keeps this process and its disk as a snapshot of the running machine, and frees its address. Memory cannot be copied, so
+     * a process on a copy of the disk stands for the machine's further life, until {@link #revertToSnapshot}.
+     */
+    public void takeSnapshot() {
+        pause();
+        snapshotNanos = simulator.getNowNanos();
+        network.unregister(this);
+    }
+
+    /** Returns a process that peers cannot tell from this one, of which {@link #takeSnapshot} was called. */
+    public SimulatedProcess createContinuation(SimulatedDisk diskCopy) {
+        return new SimulatedProcess(
+                network,
+                address,
+                diskCopy,
+                shards.size(),
+                SMALL_LOG_OPTIONS,
+                getShard(0).incarnation());
+    }
+
+    /** @param areClocksReverted false for a hypervisor that advances the clocks by the age of the snapshot */
+    public void revertToSnapshot(boolean areClocksReverted) {
+        if (areClocksReverted) {
+            clock.shiftClocks(Duration.ofNanos(snapshotNanos - simulator.getNowNanos()));
+        }
+        network.register(this);
+        resume();
     }
 
     /** Runs {@code task} after {@code delayNanos}, later if the process is paused, and never if it has ended. */

@@ -222,6 +222,11 @@ public final class RaftNode {
         }
     }
 
+    /** Declares that this replica's memory and disk may have been reverted to an earlier state, so that it is unverified as after a start. */
+    public void markUnverified() {
+        replica.markUnverified();
+    }
+
     /** Returns the new entry's index, or -1 if this replica is not the leader, is a witness or is transferring leadership. */
     public long proposeCommand(byte[] command) {
         return replica.getRole() instanceof Leader leader ? leader.proposeCommand(command) : -1;

@@ -58,6 +58,8 @@ final class Replica {
     private boolean isEligible = true;
     private boolean isYielding;
     private long replicatedIndex;
+    /** The last term in which this replica has led since its start, or 0. */
+    private long ledTerm;
 
     Replica(
             long id,
@@ -188,6 +190,7 @@ final class Replica {
     void becomeLeader() {
         markVerified();
         campaignTimeoutFactor = 1;
+        ledTerm = getTerm();
         changeRole(new Leader(this));
     }
 
@@ -215,6 +218,19 @@ final class Replica {
     void markVerified() {
         isVerified = true;
         hasCaughtUp = true;
+    }
+
+    /**
+     * A reverted leader may have reused the indexes of entries that it had sent and forgotten. So it drops its own uncommitted entries. That breaks
+     * no promise, because only the leader itself counts its copy of them.
+     */
+    void markUnverified() {
+        isVerified = false;
+        hasCaughtUp = false;
+        withheldMessages.clear();
+        long leaderId = role.getLeaderId();
+        log.dropUncommittedEntries(ledTerm);
+        becomeFollower(getTerm(), leaderId == id ? NO_NODE : leaderId);
     }
 
     /** A replica that has deleted its log has lost promises, whatever its disk. */

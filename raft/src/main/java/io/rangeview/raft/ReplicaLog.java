@@ -180,6 +180,15 @@ final class ReplicaLog {
         }
     }
 
+    /** Drops the uncommitted entries of {@code term} if they end the log. The disk keeps them until others replace them. */
+    void dropUncommittedEntries(long term) {
+        if (terms.getLastTerm() == term && commitIndex < getLastIndex()) {
+            long previousIndex = terms.findLastIndexAtMost(new LogPosition(getLastIndex(), term - 1));
+            truncateFrom(Math.max(commitIndex, previousIndex) + 1);
+            hasUnsyncedWrites = true; // The truncation voids the pending syncs.
+        }
+    }
+
     /** Leaves the written entries only on the disk, committed or not, as a restart does. */
     void evictWrittenEntries() {
         uncommittedBytes -= countCachedBytes(commitIndex + 1, writtenIndex);

@@ -1,6 +1,5 @@
 package io.rangeview.server;
 
-import io.rangeview.server.directory.SoleNodeRepair;
 import io.rangeview.admin.service.AdminServer;
 import io.rangeview.admin.service.StatusExchange;
 import io.rangeview.cluster.ClusterIdentity;
@@ -40,6 +39,7 @@ import io.rangeview.server.directory.OriginalCluster;
 import io.rangeview.server.directory.PeerRecord;
 import io.rangeview.server.directory.RangeStoreSalvage;
 import io.rangeview.server.directory.ReadErrorCheck;
+import io.rangeview.server.directory.SoleNodeRepair;
 import io.rangeview.server.directory.StartReserve;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.server.security.NodeNames;
@@ -205,7 +205,10 @@ final class NodeInstance {
         versionFile.checkIsSupported(featureVersions);
         addResource(diskMeter).startSampling();
         SoleNodeRepair.repairFiles(
-                directory, configuration.clusterDirectory(), clusterIdentity.clusterId(), configuration.getInternodeAddress());
+                directory,
+                configuration.clusterDirectory(),
+                clusterIdentity.clusterId(),
+                configuration.getInternodeAddress());
         boolean hasNameMoved = directory.hasNameMoved(configuration.hostName(), configuration.getInternodeAddress());
         if (hasNameMoved) {
             LOGGER.info(

@@ -1,9 +1,8 @@
 package io.rangeview.server;
 
-import com.datastax.oss.driver.api.core.CqlSession;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -50,7 +50,8 @@ class UnreadableFileTest {
     @ValueSource(strings = {"metadata", "identity"})
     void aSoleNodeKeepsItsRowsAfterAChecksumError(String fileName) throws IOException, InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
-            try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
+            try (CqlSession session =
+                    cluster.openSession(cluster.getCredentials().password())) {
                 session.execute(
                         "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
                 session.execute("CREATE TABLE k.t (id int PRIMARY KEY)");
@@ -69,7 +70,8 @@ class UnreadableFileTest {
 
             assertThat(setAsideDirectory).doesNotExist();
             cluster.waitUntilHealthy();
-            try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
+            try (CqlSession session =
+                    cluster.openSession(cluster.getCredentials().password())) {
                 assertThat(session.execute("SELECT id FROM k.t").all()).hasSize(1);
             }
         }

@@ -12,7 +12,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Every {@link BatchHeader} carries the sender's disk version, and the recipient records the latest. After a node
  * restarts, a peer keeps its old record and ignores the node's Raft messages until the node has found that record in
  * its {@link StartHistory} and echoed it. The peer then records the new incarnation. A node that does not find
- * the record has an old disk, and sends nothing more.
+ * the record has an old disk, and sends nothing more. So has one that a peer has seen further in the current start, as after a revert
+ * to a snapshot that includes memory.
  *
  * <p>Headers travel with Raft messages, and once on each new connection. Raft's quorums are safe without this audit,
  * which misses a copy that no reachable peer has a later record of.
@@ -62,13 +63,13 @@ public final class DiskAudit {
         return getRecord(peerId).hasHeader;
     }
 
-    public BatchHeader createHeader(long peerId, boolean isDiskStalled) {
+    public BatchHeader createHeader(long peerId, boolean isDiskStalled, boolean isReplyRequested) {
         PeerRecord record = getRecord(peerId);
         return new BatchHeader(
                 current,
                 record.observed,
                 record.checked,
-                !record.hasHeader || record.isObservedOutdated,
+                isReplyRequested || !record.hasHeader || record.isObservedOutdated,
                 isDiskStalled);
     }
 
@@ -79,7 +80,9 @@ public final class DiskAudit {
      * @return whether the Raft messages after the header may be handled
      */
     public boolean handleHeader(long peerId, BatchHeader header) {
-        if (!isDiskOld && !history.contains(header.observed())) {
+        boolean isReverted = header.observed().incarnation() == current.incarnation()
+                && header.observed().syncCount() > current.syncCount();
+        if (!isDiskOld && (isReverted || !history.contains(header.observed()))) {
             reportOldDisk(peerId, header.observed());
         }
         if (isDiskOld) {

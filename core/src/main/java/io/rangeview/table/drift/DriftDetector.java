@@ -266,7 +266,8 @@ public final class DriftDetector {
             actions.discardRows("its delta chain differs from the majority's at index " + report.index());
         } else if (!report.isSenderDamaged() && !local.isDamaged() && local.hasDriftMarks()) {
             // Its chain is no evidence, so two such replicas must not form a majority against an intact one.
-            actions.discardRows("a dry run has found drift in it, and its delta chain differs from that of node " + senderId);
+            actions.discardRows(
+                    "a dry run has found drift in it, and its delta chain differs from that of node " + senderId);
         } else if (!report.isSenderDamaged() || local.isDamaged()) {
             // The chain of a damaged replica is no evidence against an undamaged one.
             handleMismatch(senderId, report);

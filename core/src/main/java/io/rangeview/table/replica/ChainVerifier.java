@@ -1,6 +1,5 @@
 package io.rangeview.table.replica;
 
-import org.jspecify.annotations.Nullable;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -12,6 +11,7 @@ import io.rangeview.table.drift.FollowerLag;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -378,7 +378,8 @@ public final class ChainVerifier {
                 return;
             }
             if (check == null || !check.damagedTables().isEmpty()) {
-                replica.reportDrift("no other replica confirms its last entries, and its rows do not match their digests");
+                replica.reportDrift(
+                        "no other replica confirms its last entries, and its rows do not match their digests");
             } else if (detector.isSoleSurvivor()) {
                 auditEntries();
             }

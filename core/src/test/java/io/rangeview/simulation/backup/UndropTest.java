@@ -136,7 +136,8 @@ class UndropTest {
                 node -> new Undrop(node.getDatabase(), CommandOrigin.INTERNAL).undropTable(NAME, NAME));
         cluster.waitUntil(
                 "the swap is committed",
-                () -> cluster.getMachine(0).getMetadata().schema().findTable(Shipments.KEYSPACE, displacedName) != null);
+                () -> cluster.getMachine(0).getMetadata().schema().findTable(Shipments.KEYSPACE, displacedName)
+                        != null);
 
         cluster.getCluster().getNetwork().isolate(cluster.getMachine(0).getAddress());
 

@@ -186,6 +186,11 @@ public final class Machine {
         installDisk(newDisk);
     }
 
+    /** Lets the running node find that its disk is old. */
+    public void allowOldDisk() {
+        isDiskOld = true;
+    }
+
     public boolean isAlive() {
         return process != null && process.isAlive();
     }

@@ -71,7 +71,12 @@ final class ConditionAfterDryRunTest {
         markReplicas(cluster, IntStream.range(0, 3).filter(index -> index != intactIndex));
         var assignment = new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(2));
         var update = new PartitionWrite(
-                Shipments.TABLE.id(), 1, KEY, List.of(new RowOperation.Upsert(KEY, false, List.of(assignment))), WriteTimestamp.NONE, true);
+                Shipments.TABLE.id(),
+                1,
+                KEY,
+                List.of(new RowOperation.Upsert(KEY, false, List.of(assignment))),
+                WriteTimestamp.NONE,
+                true);
 
         cluster.callNode(0, node -> node.getDatabase().write(update).handle((_, _) -> true));
         cluster.runFor(Duration.ofSeconds(30));
