@@ -24,5 +24,5 @@ two apart takes a scan of the base range, which is all that the rebuild takes.
 **Cost.** If two peers differ, their view range can be unavailable until the first has scanned those base ranges again. A dry run is no longer
 free of writes. The request of a peer copy has one more field.
 
-**What remains.** A dry run still replaces no base replica ([dry-run-source.md](../repair/dry-run-source.md)). The notification is held
-in memory: if its sender crashes while the peer is unreachable, only the next comparison or repair finds the drift again.
+**What remains.** A dry run still replaces no base replica ([dry-run-source.md](../repair/dry-run-source.md)).
+The notification [is now durable](restart-forgets-peer-drift.md).

@@ -17,5 +17,13 @@ the peer answering until its scan. The first test passed without the fix, becaus
 
 **Cost.** After a difference, the copy waits for one flush on each peer. A failed notification costs a full repair.
 
-**What remains.** If the peer stays unreachable until the copy has ended without it, and the copying node then restarts, the peer answers until that repair has
-scanned it.
+## A peer that stays unreachable
+
+If the copy ended without the peer, and the copying node then restarted, the peer answered until that repair had scanned it. Now each notification is a record of the copying node's view store until the
+peer confirms it (`PendingNotification`), and a start resumes it. Release 0.4.0 ignores those records.
+
+**Test.** `PeerCopyTest.notifiesAPeerThatWasUnreachableUntilTheCopyEndedAfterARestart`.
+
+**Cost.** Two small writes for each notification.
+
+**What remains.** The peer cannot know the finding before a message reaches it, so it answers until then. If the copying node loses its view store first, only the repair finds the drift.

@@ -18,8 +18,7 @@ every other restart in that time wait. Their flag keeps its byte in the Raft hea
 | Record each start on all voters before it is verified | It covers the copy, but a snapshot reverts within one start's history |
 | Let a peer check the proof's age | The peer that would know is the dead one. To the other, a revert looks exactly like a restart |
 
-**Not covered.** A snapshot of a *running* process resumes with its replicas verified. To the process and to a peer that was cut off meanwhile, that looks exactly like a pause.
-The guarantees list it. This is reasoning; it was not run.
+A snapshot of a *running* process is [a separate case](memory-snapshot-counts-in-majorities.md).
 
 **Tests.** Three tests of `RestartBesideDeathTest` failed before the fix. The simulation has no memory that outlasts a process any more, so each of its restarts is unverified.
 

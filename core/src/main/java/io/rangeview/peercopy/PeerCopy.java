@@ -219,8 +219,8 @@ final class PeerCopy implements PeerTransfer.Listener {
     }
 
     /**
-     * The copy continues only once both peers have stored the finding. So a restart cannot lose it: the copy then compares them again, or
-     * schedules a repair.
+     * The copy continues only once both peers have stored the finding. If it ends without a peer, a {@link PendingNotification} keeps the finding
+     * through a restart, and a repair covers the loss of this disk.
      */
     private void reportDifference(PeerTransfer current, PeerComparison.Result result) {
         List<Long> peerIds = current.getPeerIds();
@@ -236,7 +236,11 @@ final class PeerCopy implements PeerTransfer.Listener {
         var request = new PeerCopyRequest.Rebuild(id, result.differingSegments());
         pendingNotificationCount += peerIds.size();
         for (long peerId : peerIds) {
+            var notification =
+                    new PendingNotification(environment.runtime().random().nextLong(), peerId, request);
+            runOnWorker(() -> notification.writeRecord(environment.viewStore()), () -> {});
             Runnable completion = () -> {
+                runOnWorker(() -> notification.deleteRecord(environment.viewStore()), () -> {});
                 pendingNotificationCount--;
                 pendingPeerIds.remove(peerId);
                 if (pendingPeerIds.isEmpty() && !current.isClosed()) {

@@ -55,6 +55,24 @@ final class PeerCopyHost {
                 MAX_SOURCES,
                 environment.chunkMemory(),
                 (_, request) -> createSource(request));
+        resumeNotifications();
+    }
+
+    private void resumeNotifications() {
+        for (PendingNotification notification : PendingNotification.loadRecords(environment.viewStore())) {
+            if (environment.runtime().ownsRange(notification.request().id().range())) {
+                Runnable completion = () -> environment
+                        .runtime()
+                        .backgroundWorkers()
+                        .run(() -> notification.deleteRecord(environment.viewStore()), () -> {});
+                DriftNotification.notifyPeer(
+                        environment,
+                        endpoint,
+                        notification.peerId(),
+                        notification.request(),
+                        new DriftNotification.Listener(completion, () -> {}));
+            }
+        }
     }
 
     void scheduleTick() {

@@ -13,6 +13,7 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.node.Node;
 import io.rangeview.repair.DriftInjector;
 import io.rangeview.repair.DriftKind;
 import io.rangeview.replication.QuorumStatus;
@@ -198,6 +199,43 @@ final class PeerCopyTest {
         cluster.waitUntilHealthy();
 
         cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    void notifiesAPeerThatWasUnreachableUntilTheCopyEndedAfterARestart() {
+        Machine driftedPeer = cluster.getMachine(0);
+        removeViewRows(driftedPeer);
+        long driftedId = driftedPeer.getDisk().getNodeId();
+        AtomicBoolean isNotifying = new AtomicBoolean();
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        network.setObserver((channel, _) ->
+                isNotifying.compareAndSet(false, channel == Channel.PEER_COPY && isCalledBy("DriftNotification")));
+        network.setFilter((_, receiverId, channel, _) ->
+                isNotifying.get() && channel == Channel.PEER_COPY && receiverId == driftedId);
+        emptyTargetDisk();
+        cluster.waitUntil("the copy has compared its peers", isNotifying::get);
+        // A repair of a large table takes hours to reach those rows.
+        driftedPeer.getProcess().setWorkerDelayNanos(Duration.ofMillis(100).toNanos());
+        for (int step = 0; step < 6000; step++) {
+            cluster.runFor(Duration.ofMillis(50));
+            target.getMetadata().jobs().stream()
+                    .filter(job -> job.getKind() == JobKind.REPAIR && job.state() == JobState.RUNNING)
+                    .forEach(job -> submitCommand(new MetadataCommand.SetJobState(job.id(), JobState.PAUSED)));
+        }
+        assertThat(cluster.listStoredRows(target, DRIVER_VIEW).size())
+                .as("view rows of the target")
+                .isEqualTo(ROW_COUNT);
+        assertThat(cluster.listStoredRows(driftedPeer, DRIVER_VIEW).size()).isLessThan(ROW_COUNT);
+        cluster.waitFor(cluster.call(target, Node::flushStores));
+
+        target.crash();
+        target.start();
+        network.setFilter((_, _, _, _) -> false);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.listStoredRows(driftedPeer, DRIVER_VIEW).size())
+                .as("view rows of the drifted peer")
+                .isEqualTo(ROW_COUNT);
     }
 
     @Test
