@@ -104,11 +104,32 @@ In a step of 5 s at 25,000 writes/s, it took 12% more.
 
 ## What remains
 
-- A late batch is refused for a foreign write within about a round trip before its issue, or within the difference of the nodes' cluster times. No time says whose clock it is from.
+### Refusals
+
+- A late batch is refused for a foreign write within about a round trip before its issue, or within the difference of the nodes' cluster times, because no stored time says whose clock it is from.
 - Hundreds of one session's batches still wait for each other while another client writes their cells.
-- A conditional write of a stock driver can follow its client's later conditional one, and with Python a plain one.
-- A range delete shares a row with every write of its partition, so it overtakes writes to other rows.
-- A read between an overtake and its late write misses that write.
+- A late batch is refused if a foreign write has followed its overtake and replaced all its other cells, although it could succeed without effect (`ConcurrentBatchTest`). The partitions would have to agree that they have met the same write.
+- With the jar, a write is refused if its overtake is evicted and a foreign write has followed (`ChallengedWriteTest`). Its stamp could also be that of a write which a fast leader had acknowledged before the issue.
+- **List edits without a client id.** On cold nodes with saturated cores, 14 of 1,800 pipelined appends of new Python sessions were `Invalid`, and none of 17,980 once the nodes were warm.
+
+The last has two legal histories with equal inputs. In one, a session sends W and then Z, and W stalls for d in the client or before the node reads it, as its connection's first request. In the other, Z is acknowledged, and a second host behind that address,
+whose clock is slower by d, sends W on a new connection. The first needs `[W, Z]` and the second `[Z, W]`, so only a refusal is right in both. The two cases of `ListOrderTest` have that one input.
+More samples do not help if the connection is always late: [trusting them](../bugs/write-order/unknown-order-counts-as-timely.md) gave 31 wrong lists. Neither a challenge nor asking all nodes bounds a stall that precedes the socket.
+One signal is untried: an address with a single control connection in the whole cluster has a single clock. It would not help a host with several processes.
+
+### Wrong answers
+
+No second model has checked these arguments, and none of these refusals was built in this form.
+
+| Case | First history | Second history | What a fix must refuse |
+| --- | --- | --- | --- |
+| A conditional write of a stock driver follows its client's later conditional one; with Python, a plain one | The client pipelines W and Z | Two threads or processes await them, or a custom clock steps back | Awaited writes: 71 of 1,500 for Java's threads, 47 of 304 for Python's processes. [The jar's merge](../bugs/write-order/late-conditional-write.md) would lose a conditional write after such a step |
+| A condition fails because of its client's later write, or for lack of its earlier one | The same | Threads compete by conditions | The losers, or the winner, of each such race |
+| A read between an overtake and its late write misses that write | Z is alone, so the read must be answered | W is in flight | W, since no order has Z, the read, and then a part of W. One session's pipelines would fail whenever anyone reads their rows, and each read would need a replicated mark |
+| Timestamps step back | W was delayed | W follows Z's answer, after a step | Every write that arrives after the answer to a later one, as [those of preempted threads do](write-order.md#one-writer-with-falling-timestamps) |
+| `USING TIMESTAMP` below a tombstone of over 10 days | The row was deleted, and its tombstone purged | The row never existed | All old timestamps in a table that has purged one, so every backfill and import of a table with deletes or TTLs. Otherwise tombstones must stay for good |
+
+- A range delete that is itself late shares a row with every write of its partition.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
 - Without the jar, a write with an evicted overtake is still placed by times, and challenged.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.

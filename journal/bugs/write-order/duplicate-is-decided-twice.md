@@ -16,5 +16,6 @@ or a challenge once the record is evicted or if the driver declares nothing. An 
 
 **Cost.** One more round trip before the jar's batch gets `Invalid`. [The design](../../design/late-writes.md) has the rules, the rejected ones and the costs.
 
-**The Node driver** gives its speculative executions one timestamp without declaring it, so a second one could be applied after the first was `Invalid`. Its refusals are now recorded too. An equal timestamp then gets a challenge, and no final timeout,
-because an application may repeat a write with its own timestamp. `LateWriteTest.speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsIt` and `speculativeExecutionOfARefusedWriteIsNotApplied` show it. A refused batch takes one more entry.
+**The Node driver** gives its speculative executions one timestamp without declaring it, so a second one could be applied after the first was `Invalid`. Its refusals are now recorded too. An equal timestamp then gets `WriteTimeout` for 12 s, and later a challenge,
+because an application may repeat a write with its own timestamp. A challenge from the start was the first attempt, but the driver could answer it while the refusal was on its way.
+An independent model tester (clients) showed the bug with the real driver: 12 of 26 refused batches were applied, and now none of 26. `LateWriteTest.speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsItMuchLater` and `speculativeExecutionOfARefusedWriteIsNotApplied` show it. A refused batch takes one more entry.

@@ -16,10 +16,14 @@ import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.PartitionQueue;
 import io.rangeview.table.transaction.PartitionToken;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Stops an attempt whose write a range has decided already, or whose ordered session has gone on without it. */
 public record DecidedAttempts(RangeState state) {
+    /** For so long, a refusal may be on its way to a driver that still answers the challenge of a speculative execution. */
+    private static final long REFUSAL_DELIVERY_MICROS = TimeUnit.SECONDS.toMicros(12);
+
     /** Returns the record that stops the other attempts of a refused write, or null if they cannot be recognized. */
     public @Nullable RecentWrite describeRefusal(PartitionWrite write) {
         BaseTable table = state.getSchema().findBaseTable(write.tableId());
@@ -38,7 +42,7 @@ public record DecidedAttempts(RangeState state) {
                 false,
                 List.of(),
                 null,
-                new LogPosition(state.getPosition().index() + 1, nowMicros, 0, LogPosition.IS_REFUSED, null));
+                new LogPosition(state.getPosition().index() + 1, nowMicros, 0, LogPosition.IS_REFUSED, null, null));
     }
 
     /** Returns false only if the range has applied no attempt of {@code write}, whose refusal must be final. */
@@ -73,7 +77,11 @@ public record DecidedAttempts(RangeState state) {
                 .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
                         ? other.hasIdentityOf(incoming)
                         : other.hasFlag(LogPosition.IS_CONDITIONAL) && overtakes.mayBeAttempt(other));
-        if (hasFinalAttempt && timestamp.identifiesWrite()) {
+        boolean isJustRefused = laterWrites.stream()
+                .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
+                        && other.hasIdentityOf(incoming)
+                        && other.getApplyMicros() > state.getLeaderTimeMicros() - REFUSAL_DELIVERY_MICROS);
+        if (isJustRefused || (hasFinalAttempt && timestamp.identifiesWrite())) {
             throw RequestException.createEarlierAttempt();
         }
         EvictedWrites evicted = state.getRecentWrites().getEvictedWrites();

@@ -33,7 +33,7 @@ public final class PartVoter {
         this.part = part;
         this.timestamp = part.timestamp();
         this.incoming = requireNonNull(part.access());
-        this.overtakes = new Overtakes(incoming, timestamp, incoming.getApplyMicros());
+        this.overtakes = new Overtakes(incoming, timestamp, incoming.getApplyMicros(), part::locks);
     }
 
     /** @param checkFlags those that the stored stamps have shown */
@@ -106,7 +106,8 @@ public final class PartVoter {
         long foreignMicros = Math.max(position.foreignMicros(), order == null ? 0 : order.foreignMicros());
         long nowMicros = Math.max(state.getLeaderTimeMicros(), incoming.getApplyMicros());
         return access.withEffect(nowMicros, false, intent.isOmitted() ? List.of() : access.rows())
-                .withPosition(new LogPosition(intent.index(), nowMicros, foreignMicros, position.flags(), null));
+                .withPosition(new LogPosition(
+                        intent.index(), nowMicros, foreignMicros, position.flags(), null, position.deletedKeys()));
     }
 
     private void addPredecessor(RecentWrite other, boolean isCommitted) {

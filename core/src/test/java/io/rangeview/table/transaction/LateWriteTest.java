@@ -26,6 +26,7 @@ import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.Refuse;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
 import java.time.Duration;
@@ -396,20 +397,22 @@ final class LateWriteTest {
 
     /** The last write overwrites the part that has caused the refusal. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsIt(boolean isAwaited) {
+    @CsvSource({"0, false, TIMEOUT", "0, true, TIMEOUT", "20, false, CHALLENGE", "20, true, SUCCESS"})
+    void speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsItMuchLater(
+            int delaySeconds, boolean isAwaited, Answer expectedAnswer) {
         WriteTimestamp late = issueSpeculativeTimestamp();
         ranges.write(setNote(0, issueSpeculativeTimestamp(), "later"));
         ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
         assertThat(runBatch(setDepot(1, late, "late"), setDepot(0, late, "late")))
                 .isEqualTo(Answer.INVALID);
         ranges.write(setDepot(0, issueSpeculativeTimestamp(), "last"));
+        ranges.advanceTime(delaySeconds * 1_000_000L);
         WriteTimestamp second =
                 isAwaited ? late.withAttempt(late.attempt().withConfirmation(Attempt.Confirmation.AWAITED)) : late;
 
         assertThat(runBatch(setDepot(1, second, "late"), setDepot(0, second, "late")))
-                .isEqualTo(isAwaited ? Answer.SUCCESS : Answer.CHALLENGE);
-        assertThat(readDepot(1)).isEqualTo(isAwaited ? "late" : null);
+                .isEqualTo(expectedAnswer);
+        assertThat(readDepot(1)).isEqualTo(expectedAnswer == Answer.SUCCESS ? "late" : null);
     }
 
     /** Only the coordinator of the second execution can tell its delay from a step of the client's clock. */
@@ -423,6 +426,29 @@ final class LateWriteTest {
 
         assertThat(getAnswer(ranges.write(write))).isEqualTo(Answer.TIMEOUT);
         assertThat(readDepot(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, SUCCESS, late",
+        "true, false, SUCCESS, late",
+        "false, true, SUCCESS, other",
+        "true, true, INVALID, other"
+    })
+    void rangeDeleteOvertakesOnlyTheWritesOfItsRows(
+            boolean isBatch, boolean includesRow, Answer expectedAnswer, String expectedDepot) {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        KeyRange keys = new KeyRange(
+                ScriptedRanges.getRowKey(0, includesRow ? STOP : STOP + 1), ScriptedRanges.getRowKey(0, STOP + 5));
+        ranges.write(createWrite(0, issueTimestamp(CLIENT), new RowOperation.DeleteRange(keys)));
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+        PartitionWrite write = createWrite(0, late, update(STOP, DEPOT, "late"), update(STOP, NOTE, "late"));
+
+        Answer answer = isBatch ? runBatch(write, setDepot(1, late, "late")) : getAnswer(ranges.write(write));
+
+        assertThat(answer).isEqualTo(expectedAnswer);
+        assertThat(readDepot(0)).isEqualTo(expectedDepot);
+        assertThat(ranges.readValue(0, STOP, NOTE)).isEqualTo(includesRow ? null : "late");
     }
 
     private static PartitionWrite requireRow(PartitionWrite write) {
