@@ -63,11 +63,12 @@ record RestorePhases(Driver driver) {
     private CompletableFuture<Boolean> loadRanges(RestoreSource source, RestorePlan plan) {
         return changeSchema(schema -> {
                     plan.checkConflicts(schema);
-                    return plan.stageTables(schema, driver.job().id());
+                    return plan.stageTables(schema, driver.job().id(), source.hashCuts());
                 })
                 .thenCompose(_ -> driver.refreshMetadata())
                 .thenCompose(metadata -> {
                     Schema schema = metadata.schema();
+                    RestorePlan.checkCutHash(schema, driver.job().id(), source.hashCuts());
                     Map<Integer, Integer> tableIds =
                             RestorePlan.findStagedTableIds(schema, driver.job().id());
                     var load = runTasks(
@@ -86,6 +87,7 @@ record RestorePhases(Driver driver) {
     /** Yields whether a concurrent schema change requires another attempt. */
     private CompletableFuture<Boolean> publishTables(RestoreSource source, RestorePlan plan) {
         return driver.refreshMetadata().thenCompose(metadata -> {
+            RestorePlan.checkCutHash(metadata.schema(), driver.job().id(), source.hashCuts());
             long oldVersion = metadata.schema().version();
             Schema schema = plan.publishTables(metadata.schema(), driver.job().id());
             if (schema.version() == oldVersion) {

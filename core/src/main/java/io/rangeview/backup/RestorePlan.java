@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * The schema changes of a restore. The first adds {@link StagedTables}, each named after its id in the backup. The second
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * the backup conflicts with the cluster's schema.
  */
 public final class RestorePlan {
+    /** Only staged tables have it. */
+    private static final String CUT_HASH_OPTION = "restore_cut_hash";
+
     private final Schema source;
     private final BackupOptions options;
     private final List<Table> sourceTables;
@@ -55,7 +59,7 @@ public final class RestorePlan {
 
     /** Returns the schema that the restore would leave. */
     public Schema checkConflicts(Schema schema) {
-        return publishTables(stageTables(schema, 0), 0);
+        return publishTables(stageTables(schema, 0, null), 0);
     }
 
     /** Returns the part of {@code image} that the restore reads. */
@@ -63,8 +67,20 @@ public final class RestorePlan {
         return image.selectOrAddTables(sourceTables.stream().map(Table::id).collect(Collectors.toSet()));
     }
 
-    /** Returns {@code schema} if it has the staged tables already. */
-    Schema stageTables(Schema schema, long jobId) {
+    /** Refuses to continue if an earlier attempt may have loaded ranges from other cuts, which could divide a logged batch. */
+    static void checkCutHash(Schema schema, long jobId, @Nullable String cutHash) {
+        if (StagedTables.listTables(schema, jobId).stream()
+                .anyMatch(table -> !Objects.equals(table.options().get(CUT_HASH_OPTION), cutHash))) {
+            throw createInvalid("nodes of another release have started to load this time; start the restore again");
+        }
+    }
+
+    /**
+     * Returns {@code schema} if it has the staged tables already.
+     *
+     * @param cutHash as in {@link RestoreSource#hashCuts}
+     */
+    Schema stageTables(Schema schema, long jobId, @Nullable String cutHash) {
         if (sourceTables.isEmpty() || !StagedTables.listTables(schema, jobId).isEmpty()) {
             return schema;
         }
@@ -73,10 +89,17 @@ public final class RestorePlan {
         for (Table table : sourceTables) {
             // The upgrade of an older format waits until the table is whole, because it scans the keys.
             tables.add(table.withId(nextId++)
+                    .withOptions(addCutHash(table.options(), cutHash))
                     .withName(StagedTables.getKeyspaceName(jobId), Integer.toString(table.id()))
                     .withFormatVersion(Table.FORMAT_VERSION));
         }
         return schema.withTables(tables);
+    }
+
+    private static Map<String, String> addCutHash(Map<String, String> tableOptions, @Nullable String cutHash) {
+        Map<String, String> newOptions = new TreeMap<>(tableOptions);
+        newOptions.compute(CUT_HASH_OPTION, (_, _) -> cutHash);
+        return newOptions;
     }
 
     /** Returns the id of each staged table by its id in the backup. */

@@ -24,6 +24,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import io.rangeview.table.row.Hashes;
 
 /**
  * The state that a restore creates: a backup, or a backup and its archive up to a time. See journal/design/point-in-time-restore.md.
@@ -73,7 +74,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         }
     }
 
-    /** Every phase gets the same result, because the files that it reads never change. */
+    /** The files that it reads never change, so every phase gets the same result, unless nodes of another release select the entries. */
     static CompletableFuture<RestoreSource> readSource(Driver driver) {
         BackupOptions options = driver.getOptions();
         return driver.readManifest(options.backupName())
@@ -83,6 +84,19 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
                         : driver.listRounds(options.backupName())
                                 .thenCompose(series ->
                                         findCuts(driver, manifest, series, Selection.createEmpty(driver), 1)));
+    }
+
+    /** Identifies the selected entries and the schema. It is null for a backup alone. */
+    @Nullable
+    String hashCuts() {
+        long hash = schema.version();
+        for (RangeCut cut : cuts) {
+            hash = Hashes.combine(hash, cut.prefixIndex());
+            for (long index : cut.laterIndexes()) {
+                hash = Hashes.combine(hash, index);
+            }
+        }
+        return cuts.isEmpty() ? null : Long.toHexString(hash);
     }
 
     @Nullable
