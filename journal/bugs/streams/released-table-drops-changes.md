@@ -18,6 +18,6 @@ A gap in the middle of the log would have kept more changes, but would also have
 **The archive had the same hole.** A committed part of a released table was logged without rows, so a time between the commit and the release restored half a batch. Its entry now has a `DiscardedPart`, and such a time is refused.
 A large delete is whole, because a restore replays its remainders.
 
-**Test.** `StreamReleaseTest`, `ChangeStreamTest.expiresTheCursorsOfAStreamThatLacksTheRestOfADelete`, `CutSelectorTest.refusesTimeOfBatchWhosePartWasDiscarded`.
+**Test.** `StreamReleaseTest`, `ChangeStreamTest.expiresTheCursorsOfAStreamThatLacksTheRestOfADelete`, `StalledBatchRestoreTest.refusesTimeOfBatchWhoseTableIsReleasedBeforeItsSecondPart`.
 
 **Cost.** `undrop --release` of a truncated table with a stream is refused while a range cannot serve that stream. After an early release, a lagging consumer also loses that range's unread changes, and an undecided part expires the cursors although it may abort.

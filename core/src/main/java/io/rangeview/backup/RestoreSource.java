@@ -15,6 +15,7 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.row.Hashes;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -24,7 +25,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import io.rangeview.table.row.Hashes;
 
 /**
  * The state that a restore creates: a backup, or a backup and its archive up to a time. See journal/design/point-in-time-restore.md.

@@ -179,6 +179,22 @@ class StalledBatchRestoreTest {
     }
 
     @Test
+    void refusesTimeOfBatchWhoseTableIsReleasedBeforeItsSecondPart() {
+        startArchive(cluster);
+        stallBatches(BATCH_UPSERT);
+        long timeMicros = markTime(cluster);
+        Schema schema = getMetadata(cluster).schema();
+        submitCommand(
+                cluster,
+                new MetadataCommand.UpdateSchema(
+                        schema.version(), schema.withTables(List.of(Shipments.TABLE.withId(schema.nextTableId())))));
+        finishBatches();
+
+        assertThat(ArchiveFixtures.runRestore(cluster, timeMicros, "copy").failure())
+                .contains("a logged batch that ran at that time is incomplete");
+    }
+
+    @Test
     void keepsColumnThatIsDroppedJustAfterRestoredTime() {
         startArchive(cluster);
         startStalledBatches(BATCH_UPSERT);

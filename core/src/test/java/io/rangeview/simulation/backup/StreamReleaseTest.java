@@ -20,7 +20,12 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.cluster.StoredRows;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.stream.ResultChange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retention of a truncated table ends while a delete of many rows that precedes the truncation is unfinished. */
 final class StreamReleaseTest {
@@ -43,8 +49,9 @@ final class StreamReleaseTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
     private final Machine machine = cluster.getMachine(0);
 
-    @Test
-    void theStreamHasEveryRowOfTheDeleteBeforeTheTruncation() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theStreamHasEveryRowOfTheDeleteBeforeTheTruncation(boolean restartsNodes) {
         for (int firstStop = 0; firstStop < ROW_COUNT; firstStop += ROWS_PER_WRITE) {
             cluster.waitFor(cluster.startWrite(
                     machine,
@@ -60,6 +67,13 @@ final class StreamReleaseTest {
         cluster.runFor(Duration.ofMillis(20));
         callDatabase(StreamReleaseTest::truncateWithExpiredRetention);
         callDatabase(StreamReleaseTest::writeNewRows);
+        assertThat(countBacklogRecords())
+                .as("changes that wait for the truncation")
+                .isEqualTo(NEW_ROW_COUNT);
+        if (restartsNodes) {
+            cluster.getMachines().forEach(Machine::stop);
+            cluster.getMachines().forEach(Machine::start);
+        }
         cluster.waitUntil(
                 "the release", () -> machine.getMetadata().schema().removals().isEmpty());
 
@@ -69,6 +83,28 @@ final class StreamReleaseTest {
         assertThat(operations.subList(ROW_COUNT + 1, operations.size() - 1))
                 .hasSize(NEW_ROW_COUNT)
                 .containsOnly(ChangeOperation.INSERT);
+        cluster.waitUntilHealthy();
+        StoredRows.checkReplicasAreEqual(cluster.getCluster());
+        assertThat(countBacklogRecords()).isZero();
+    }
+
+    /** Returns the highest count of a replica. */
+    private int countBacklogRecords() {
+        KeyRange keys = ChangeBacklog.getKeys(
+                new RangeKeyspace(new RangeLayout(1), 0),
+                machine.getMetadata().schema().tables().getFirst().id());
+        int maxCount = 0;
+        for (Machine replica : cluster.getMachines()) {
+            int count = 0;
+            try (StoreIterator records = StoredRows.getStore(replica, false)
+                    .openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
+                while (records.next()) {
+                    count++;
+                }
+            }
+            maxCount = Math.max(maxCount, count);
+        }
+        return maxCount;
     }
 
     private static CompletableFuture<Void> writeNewRows(Database database) {
