@@ -47,6 +47,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final FrameSplitter splitter;
     private final StopNotices stopNotices = new StopNotices();
     private final List<Future<?>> timers = new ArrayList<>();
+    private final ResponseMemory.Share responseMemory;
+    private final BufferEviction.Buffer segmentBuffer;
+    private volatile int bufferedSegmentBytes;
+    private long bufferedSegmentNumber;
     private long previousIncompleteFrameNumber;
     private long previousUnsentSliceNumber;
     private boolean hasTlsFailed;
@@ -61,7 +65,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.readWindow = new ReadWindow(channel, usage);
         this.queue = new ResponseQueue(channel, usage, this::handleSentBytes);
         this.format = new WireFormat(queue, usage);
-        this.responses = new ResponseWriter(server, queue, usage, format);
+        this.responseMemory = server.responseMemory()
+                .createShare(
+                        usage, () -> requestEviction("it does not read its responses, and others need the memory"));
+        this.segmentBuffer = server.segmentEviction()
+                .registerBuffer(
+                        () -> bufferedSegmentBytes,
+                        () -> true,
+                        () -> requestEviction("its incomplete segment is the oldest, and others need the memory"));
+        this.responses = new ResponseWriter(server, queue, responseMemory, format);
         this.session = new ClientSession(
                 server, channel, responses, format, usage, readWindow, queue::setReadingSuspended, this::closeWhenIdle);
         this.splitter = new FrameSplitter(channel.alloc(), this);
@@ -144,6 +156,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         session.handleClose();
         readWindow.requestStart();
         queue.handleChannelChange();
+        responseMemory.handleClose();
+        segmentBuffer.unregisterBuffer();
     }
 
     @Override
@@ -163,6 +177,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     private void handleSentBytes() {
+        responseMemory.handleSentBytes();
         session.handleSentBytes();
         readWindow.requestStart();
     }
@@ -186,9 +201,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             }
             splitter.handleInput(payload);
         }
-        if (segments.getIncompleteSegmentNumber() != 0 && usage.exceedsBufferLimit()) {
-            closeChannel("the node has reached its limit of incomplete segments");
+        long segmentNumber = segments.getIncompleteSegmentNumber();
+        if (segmentNumber != 0 && segmentNumber != bufferedSegmentNumber) {
+            bufferedSegmentNumber = segmentNumber;
+            segmentBuffer.recordProgress();
         }
+        bufferedSegmentBytes = segments.getBufferedBytes();
+        if (segmentNumber != 0 && usage.exceedsBufferLimit()) {
+            server.segmentEviction().tryEvictBuffers();
+        }
+    }
+
+    /** Thread-safe. */
+    private void requestEviction(String cause) {
+        channel.eventLoop().execute(() -> closeChannel(cause));
     }
 
     /** Returns a number that identifies the incomplete frame or segment, or 0 if there is none. */

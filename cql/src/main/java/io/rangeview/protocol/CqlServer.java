@@ -12,6 +12,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.coordinator.Database;
 import io.rangeview.flow.NodePhase;
+import io.rangeview.memory.MemoryUse;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.query.QueryProcessor;
 import io.rangeview.query.system.AdvertisedNode;
@@ -88,6 +89,9 @@ public final class CqlServer implements AutoCloseable {
                 new Challenges(System::nanoTime),
                 new SettledSchema(System.nanoTime()),
                 InFlightUsage.createForNode(options.limits()),
+                new ResponseMemory(
+                        options.limits(), database.getMemoryAccounts().getAccount(MemoryUse.LARGE_RESULTS)),
+                new BufferEviction(options.limits().perNode().maxRequestBytes(), 0),
                 new ClientActivity(),
                 new ErrorCounters(),
                 new RequestDecoder());

@@ -17,24 +17,21 @@ import org.jspecify.annotations.Nullable;
  * Overloaded}. That bounds what a client that does not read can make the node hold.
  */
 final class ResponseWriter {
-    /** Every connection may have this much unsent, however much the others have. */
-    private static final int GUARANTEED_RESPONSE_BYTES = 64 * 1024;
-
     /** The result {@code [applied] = true}. Any larger rows answer a read or a failed condition, which changed nothing. */
     private static final int APPLIED_RESULT_BYTES = Integer.BYTES + 1;
 
     private final StatementDispatcher statements;
     private final ErrorCounters errors;
     private final ResponseQueue queue;
-    private final InFlightUsage usage;
+    private final ResponseMemory.Share memory;
     private final WireFormat format;
 
-    ResponseWriter(ServerContext server, ResponseQueue queue, InFlightUsage usage, WireFormat format) {
+    ResponseWriter(ServerContext server, ResponseQueue queue, ResponseMemory.Share memory, WireFormat format) {
         this.format = format;
         this.statements = server.statements();
         this.errors = server.errors();
         this.queue = queue;
-        this.usage = usage;
+        this.memory = memory;
     }
 
     void writeMessage(int streamId, Message message) {
@@ -90,6 +87,7 @@ final class ResponseWriter {
         } else {
             format.getEncoder().writeRows(streamId, traceId, rows, queue);
         }
+        memory.updateAccount();
     }
 
     /** Returns true, or writes the refusal. */
@@ -104,10 +102,7 @@ final class ResponseWriter {
     /** Returns the error that replaces a result of {@code byteCount} bytes, or null if there is room for that. */
     @Nullable
     Message findRefusal(Message request, int byteCount) {
-        if (usage.getResponseBytes() + byteCount <= GUARANTEED_RESPONSE_BYTES) {
-            return null;
-        }
-        String reachedLimit = usage.findReachedResponseLimit();
+        String reachedLimit = memory.admitResponse(byteCount);
         return reachedLimit == null || (byteCount <= APPLIED_RESULT_BYTES && !statements.isReadOnly(request))
                 ? null
                 : ErrorResponses.createOverloaded(reachedLimit);

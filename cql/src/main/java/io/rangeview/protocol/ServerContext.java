@@ -17,6 +17,8 @@ record ServerContext(
         Challenges challenges,
         SettledSchema settledSchema,
         InFlightUsage nodeUsage,
+        ResponseMemory responseMemory,
+        BufferEviction segmentEviction,
         ClientActivity activity,
         ErrorCounters errors,
         RequestDecoder decoder) {}

@@ -19,8 +19,8 @@ import io.netty.buffer.Unpooled;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.Values;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +59,6 @@ final class SlowClientTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[response to the other client]")
     void clientThatStopsReadingFailsNoOtherRead() throws IOException {
         setRowBytes(8 * MAX_RESPONSE_BYTES);
         connectClient(4).sendRequest(0, SELECT);
@@ -72,9 +71,29 @@ final class SlowClientTest {
                 .isInstanceOf(Rows.class);
     }
 
+    @Test
+    void stalledClientIsClosedOnceAnotherNeedsItsMemory() throws IOException {
+        setRowBytes(8 * MAX_RESPONSE_BYTES);
+        connectClient(4).sendRequest(0, SELECT);
+        TestCluster.waitUntil(
+                "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);
+        setRowBytes(MAX_RESPONSE_BYTES / 2);
+        RawClient client = connectClient(4);
+
+        TestCluster.waitUntil("the other client gets its rows", () -> {
+            try {
+                return client.exchangeMessage(SELECT) instanceof Rows;
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
+
+        TestCluster.waitUntil(
+                "the stalled response is released", () -> cluster.getServer(1).getInFlightBytes() == 0);
+    }
+
     /** A segment of this size takes the server several reads. */
     @Test
-    @ExpectedFailure(message = "[failure of the other connection]")
     void slowUploadsCloseNoOtherConnection() throws IOException {
         byte[] segment = encodeSegment(new Query("USE shop" + " ".repeat(VALUE_BYTES)));
         for (int count = 0; count < MAX_REQUEST_BYTES / segment.length; count++) {

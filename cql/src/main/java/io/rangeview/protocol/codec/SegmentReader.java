@@ -59,6 +59,11 @@ public final class SegmentReader {
         return header != null || partialBytes != null ? segmentCount + 1 : 0;
     }
 
+    /** Returns the size of the buffer for the incomplete segment, or 0. */
+    public int getBufferedBytes() {
+        return partialBytes == null ? 0 : partialBytes.capacity();
+    }
+
     public void discardPartialBytes() {
         if (partialBytes != null) {
             memoryListener.accept(-partialBytes.capacity());

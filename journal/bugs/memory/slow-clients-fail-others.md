@@ -1,0 +1,15 @@
+# Slow clients failed the requests of others
+
+**Found by** independent model testers (stress, assumptions).
+
+**How it showed.** Three connections that left a page of 16 MiB unread made all other reads of over 64 KiB `Overloaded` for up to a minute. And beside 250 slow uploads
+of protocol version 5, a fast client lost its connection.
+
+**Cause.** At the node's limit of unsent responses or of incomplete segments, the connection that came next was refused or closed, and not those that held the memory.
+
+**Fix.** `BufferEviction` closes the connections that have made no progress for longest, for both limits. A paused reader is closed only after 5 s, and only if a connection
+without unsent bytes would be refused. Until then, and beside readers that are slow but progress, responses of up to an eighth of the limit use a reserve (`ResponseMemory`).
+
+**Test.** `SlowClientTest`.
+
+**Cost.** Unsent responses can take half as much memory again. A response above the reserve's share, 2.6 MB with `512m`, still gets `Overloaded` for those 5 s, or while progressing readers fill the limit.
