@@ -96,6 +96,17 @@ A fifth model, which wrote none of the arguments, read the source of Python 3.25
 
 The fix for a busy range has a cost. After a session has set a timestamp up to 2 s ahead of its own clock, its writes within that time after a truncation get a challenge.
 
+## Four refusals that a sixth review proposed
+
+These were judged by reasoning, and not built. No second model has checked this section.
+
+| Case | Proposal | Why not |
+| --- | --- | --- |
+| Java's retry | `WriteTimeout` instead of `Unavailable` | It was tried, and ended 51 of 400 reversals at 56 failures. If the first attempt reaches no node, the cluster receives only W2 and then W1 with a higher timestamp, as from an application that wrote them in that order |
+| A speculative execution after `TRUNCATE` | Time out a Java write that repeats an earlier one with a timestamp before the removal | The open case has no timely request, which is every request of a slow clock. A program that truncates and inserts the same rows again, as test fixtures do, would fail each time without a fault |
+| Two late attempts | Require Python's answer to echo a consistency level | Release 0.4.0 documents that an application confirms a write by sending it again with the same timestamp. That request has the bytes of a second late attempt, so refusing one refuses the other |
+| An omitted field | Refuse values without the new field | A program that has never heard of the field sends the same value, so every running Python application would stop at `ALTER TYPE ADD` |
+
 ## The 23 wrong answers of 0.3.0
 
 They are in the order of that release's README. An open one keeps a test that is expected to fail.

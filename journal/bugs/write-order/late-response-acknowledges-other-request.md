@@ -34,6 +34,7 @@ client that has raised its timeout.
 | After a pause of 11 s, a callback of 1 s gave up to 41 wrong results | 0.3 s without a request counted as idle | Once a timeout has been seen, that takes 2 s. Pauses without such a callback have also given wrong results, whose cause is not known |
 | A callback of 12 s closed the connection, under a timeout of 60 s | `TCP_USER_TIMEOUT` also covers a full receive window | `DeliveryTimeout` turns it off while that window is closed |
 | Over a link of 8 Mbit/s, 735 of 1,362 results were wrong, as in 0.4.0 | Timely responses waited in queues | Counting the time since the queue was empty left 582 wrong, and its measured speed 390. Adding the kernel's round trip left 254, and was removed. A response now waits in the guard until the socket has room, and its age is checked then. See below |
+| A link failed for 11 s, passed 15 KB and failed again: 89 to 107 acknowledged inserts were missing, with default settings | The silence counted as an idle client, while the requests that reused the ids were still in its socket | Silence counts only while `LinkProbe`'s frames are acknowledged, no request is incomplete, and the client's retransmission backoff is over. Three runs lost none. The probes alone left 95 and 99 missing, because that fault passes pure acknowledgements |
 
 ## A rule that needs no timeout
 
@@ -63,6 +64,8 @@ limit of the coordinator. A further round trip only makes another response the f
 
 A retry on the same node looks like a way out, because the timer then frees the first attempt's id and not the current one (`_retry_task` does not update `_req_id`). But by then that id belongs to another request, which it exposes at any age.
 That follows from the source, and is a candidate for the wrong results after a pause; one pause of 11 s under 400 reads in flight gave none.
+
+A link that passes acknowledgements but no data, and fails between two requests or within a TLS record, also looks like an idle client with a long timeout. Only closing both connections would be safe there.
 
 History 2 needs the free ids to be used up between the timer and the read. The driver starts with 300 and takes them in turn, so a client with at most 100 requests in flight on a connection needs repeated stalls for that.
 

@@ -39,7 +39,12 @@ public record Attempt(
         /** They increase in the order of submission, and all attempts of a write have the same one. */
         MONOTONIC,
         /** As {@link #MONOTONIC}, and the client sends no later write to the partition while it awaits this one. */
-        SEQUENTIAL
+        SEQUENTIAL,
+        /**
+         * Inferred from the driver: each attempt has a new timestamp, but every call blocks, so the resend after a challenge passes
+         * no later write. It needs {@link FeatureVersions#CORRECTED_APPLY}.
+         */
+        BLOCKING
     }
 
     /** Whether a range may {@linkplain RequestException#createChallenge challenge} the attempt. The ordinal is stored. */
@@ -70,7 +75,7 @@ public record Attempt(
     }
 
     public boolean isMonotonic() {
-        return declaration != Declaration.NONE;
+        return declaration == Declaration.MONOTONIC || declaration == Declaration.SEQUENTIAL;
     }
 
     public boolean isConfirmed() {

@@ -75,7 +75,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                         () -> requestEviction("its incomplete segment is the oldest, and others need the memory"));
         this.responses = new ResponseWriter(server, queue, responseMemory, format);
         this.session = new ClientSession(
-                server, channel, responses, format, usage, readWindow, queue::setReadingSuspended, this::closeWhenIdle);
+                server,
+                channel,
+                responses,
+                format,
+                usage,
+                readWindow,
+                new LinkProbe(channel, responses, () -> getIncompleteInputNumber() != 0),
+                queue::setReadingSuspended,
+                this::closeWhenIdle);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 

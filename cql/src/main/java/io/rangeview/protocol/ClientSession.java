@@ -96,6 +96,7 @@ final class ClientSession {
             WireFormat format,
             InFlightUsage usage,
             ReadWindow readWindow,
+            LinkProbe linkProbe,
             Consumer<Boolean> readingSuspender,
             Runnable idleCloser) {
         this.server = server;
@@ -114,7 +115,7 @@ final class ClientSession {
                 address,
                 loop);
         this.client = createClient(address, address);
-        this.lateResponseGuard = new LateResponseGuard(channel, usage);
+        this.lateResponseGuard = new LateResponseGuard(channel, usage, linkProbe::probeLink);
         this.responses = responses;
         this.format = format;
         this.usage = usage;
@@ -360,7 +361,7 @@ final class ClientSession {
         }
         responses.writeMessage(streamId, traceId, sentResponse);
         // The known drivers retry on a replica in another rack, and closing would fail their requests in transit.
-        if (driver == Driver.OTHER && !isShed && server.database().shouldShedClients()) {
+        if (!driver.isSupported() && !isShed && server.database().shouldShedClients()) {
             isShed = true;
             idleCloser.run();
         }

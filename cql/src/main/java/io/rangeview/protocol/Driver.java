@@ -11,6 +11,8 @@ enum Driver {
     NODE,
     /** Resends any request to another node when its connection breaks. */
     PYTHON,
+    /** Takes a new timestamp for each attempt, and has only blocking calls. Its older releases send no name. */
+    GOCQL,
     OTHER;
 
     private static final Pattern PYTHON_VERSION_FROM_3_26 = Pattern.compile("3\\.(2[6-9]|[3-9]\\d)|[4-9]\\.");
@@ -24,12 +26,15 @@ enum Driver {
         if (name.contains("node.js driver")) {
             return NODE;
         }
+        if (name.isEmpty() || name.contains("gocql")) {
+            return GOCQL;
+        }
         return name.contains("python driver") ? PYTHON : OTHER;
     }
 
     DriverTraits getTraits(String version) {
-        boolean readsPageMetadata = this == JAVA ? version.startsWith("4.") : this != OTHER;
-        return new DriverTraits(this != OTHER, this == NODE || this == PYTHON, this == NODE, readsPageMetadata);
+        boolean readsPageMetadata = this == JAVA ? version.startsWith("4.") : isSupported();
+        return new DriverTraits(isSupported(), this == NODE || this == PYTHON, this == NODE, readsPageMetadata);
     }
 
     /** Returns whether this {@code DRIVER_VERSION} gives the stream id of a request that timed out to another one. */
@@ -39,6 +44,11 @@ enum Driver {
 
     /** Returns whether its default timestamps increase even if its clock steps back. */
     boolean isMonotonicByDefault() {
-        return this != OTHER;
+        return isSupported();
+    }
+
+    /** Returns whether the tests run this driver, so that its handling of metadata and errors is known. */
+    boolean isSupported() {
+        return this != GOCQL && this != OTHER;
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ final class LateResponseGuard {
 
     private final Channel channel;
     private final InFlightUsage usage;
+    private final Supplier<LinkProbe.State> linkProbe;
     private final DeliveryTimeout deliveryTimeout;
     private final Int2ObjectHashMap<Request> requestsByStreamId = new Int2ObjectHashMap<>();
     private final List<Request> heldRequests = new ArrayList<>(0);
@@ -73,6 +75,11 @@ final class LateResponseGuard {
     private boolean isEnabled;
     private boolean isCheckScheduled;
     private int idleCheckCount;
+    private long latestArrivalNanos;
+
+    /** Until then, the client's kernel may be waiting to retransmit requests. */
+    private long backoffEndNanos = Long.MIN_VALUE;
+
     private int streamIdCount = INITIAL_STREAM_ID_COUNT;
 
     /** The client has taken every id that became free before this time. */
@@ -151,8 +158,9 @@ final class LateResponseGuard {
         }
     }
 
-    LateResponseGuard(Channel channel, InFlightUsage usage) {
+    LateResponseGuard(Channel channel, InFlightUsage usage, Supplier<LinkProbe.State> linkProbe) {
         this.channel = channel;
+        this.linkProbe = linkProbe;
         this.usage = usage;
         this.deliveryTimeout = new DeliveryTimeout(channel, () -> DeliveryTimeout.isReceiveWindowClosed(channel));
     }
@@ -170,6 +178,9 @@ final class LateResponseGuard {
             return;
         }
         idleCheckCount = 0;
+        latestArrivalNanos = getTimeNanos();
+        // The backoff starts again when a segment is acknowledged.
+        backoffEndNanos = Math.min(backoffEndNanos, latestArrivalNanos + TIMER_DELAY_NANOS);
         var _ = estimateQueueNanos();
         Request request = requestsByStreamId.get(streamId);
         if (request != null) {
@@ -362,12 +373,7 @@ final class LateResponseGuard {
 
     private void checkHeldResponses() {
         isCheckScheduled = false;
-        idleCheckCount = channel.config().isAutoRead() ? idleCheckCount + 1 : 0;
-        // A client whose requests have timed out may only be stalled, with more of them about to expire.
-        boolean isIdle = idleCheckCount
-                > (getObservedTimeoutNanos() == 0
-                        ? REQUIRED_IDLE_CHECK_COUNT
-                        : TIMER_DELAY_NANOS / CHECK_INTERVAL_NANOS);
+        boolean isIdle = checkIdleness();
         boolean hasNoBacklog = isIdle
                 || (channel.config().isAutoRead()
                         && latestRequest != null
@@ -400,6 +406,28 @@ final class LateResponseGuard {
             idleCheckCount = 0;
         }
         scheduleCheck();
+    }
+
+    /** Returns whether the client has no request to send. Silence shows that only while the link delivers packets. */
+    private boolean checkIdleness() {
+        LinkProbe.State linkState = linkProbe.get();
+        long nowNanos = getTimeNanos();
+        if (linkState == LinkProbe.State.LOSSY) {
+            // The retransmission timeout doubles, so it is about as long as the silence so far.
+            backoffEndNanos = nowNanos + Math.max(TIMER_DELAY_NANOS, nowNanos - latestArrivalNanos);
+        }
+        if (nowNanos < backoffEndNanos || !channel.config().isAutoRead()) {
+            idleCheckCount = 0;
+            return false;
+        }
+        if (linkState != LinkProbe.State.CONFIRMED) {
+            return false;
+        }
+        // A client whose requests have timed out may only be stalled, with more of them about to expire.
+        return ++idleCheckCount
+                > (getObservedTimeoutNanos() == 0
+                        ? REQUIRED_IDLE_CHECK_COUNT
+                        : TIMER_DELAY_NANOS / CHECK_INTERVAL_NANOS);
     }
 
     /** Returns the time since which {@link #MIN_PRECEDING_ID_COUNT} of the client's free ids are free. */

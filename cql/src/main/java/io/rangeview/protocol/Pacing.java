@@ -58,7 +58,7 @@ enum Pacing {
         return switch (driver) {
             case PYTHON -> isUnloggedBatch ? LONG_WAIT : MEDIUM_WAIT;
             case NODE -> MEDIUM_WAIT;
-            case JAVA, OTHER -> isUnloggedBatch ? SHORT_WAIT : ORDERED;
+            case JAVA, GOCQL, OTHER -> isUnloggedBatch ? SHORT_WAIT : ORDERED;
         };
     }
 }

@@ -106,7 +106,7 @@ final class RequestTracker {
     }
 
     /**
-     * Returns the response that asks the driver to resend {@code request}, or null if that was a resend already.
+     * Returns the response that asks the driver to resend {@code request}, or null if that was a resend already, or if a resend would prove nothing.
      *
      * @param client as {@link #startWrite} passed it
      */
@@ -114,6 +114,12 @@ final class RequestTracker {
     Message startChallenge(Message request, ClientState client, QueryException.Challenge cause) {
         Attempt attempt = client.origin().attempt();
         if (attempt == null || attempt.isConfirmed()) {
+            return null;
+        }
+        // gocql also resends a batch whose call has returned, so only a slow clock, which would always fail, gets a
+        // challenge.
+        boolean hasSlowClock = attempt.isOld() && !client.origin().issueTime().isDelayed();
+        if (attempt.declaration() == Attempt.Declaration.BLOCKING && request instanceof Batch && !hasSlowClock) {
             return null;
         }
         Message response = Challenges.createResponse(driver, request, String.valueOf(cause.getMessage()));
@@ -170,7 +176,9 @@ final class RequestTracker {
                         ? payload.generatorId()
                         : client.writerId(),
                 sendMicros,
-                declaration,
+                driver == Driver.GOCQL && payload == null && isApplyCorrected()
+                        ? Attempt.Declaration.BLOCKING
+                        : declaration,
                 sendMicros < nowMicros - ClusterClock.TOLERANCE_MICROS,
                 Attempt.Confirmation.NONE,
                 findSequence(payload),

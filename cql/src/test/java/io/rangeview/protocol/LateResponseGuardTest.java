@@ -36,7 +36,8 @@ final class LateResponseGuardTest {
     private final List<String> writtenResponses = new ArrayList<>();
     private int nextIdIndex;
     private long clientMicros = 1_000_000_000;
-    private final LateResponseGuard guard = new LateResponseGuard(channel, usage);
+    private LinkProbe.State linkState = LinkProbe.State.CONFIRMED;
+    private final LateResponseGuard guard = new LateResponseGuard(channel, usage, () -> linkState);
 
     @BeforeEach
     void enableGuard() {
@@ -301,6 +302,27 @@ final class LateResponseGuardTest {
         assertThat(writtenResponses).containsExactly("timely");
         guard.discardResponses();
         assertThat(usage.getResponseBytes()).isZero();
+    }
+
+    @Test
+    void takesNoOutageOfTheLinkForIdleness() {
+        answerRequest(sendRequest(1, 13_000), "late");
+        linkState = LinkProbe.State.PENDING;
+        advanceMillis(2_500);
+        linkState = LinkProbe.State.LOSSY;
+        advanceMillis(2_500);
+        linkState = LinkProbe.State.CONFIRMED;
+
+        advanceMillis(4_900);
+        assertThat(writtenResponses).as("while the client may still retransmit").isEmpty();
+        advanceMillis(500);
+        assertThat(writtenResponses).containsExactly("late");
+    }
+
+    @Test
+    void takesNoClientWithAnIncompleteRequestForIdle() {
+        assertThat(new LinkProbe(channel, null, () -> true).probeLink()).isEqualTo(LinkProbe.State.PENDING);
+        assertThat(new LinkProbe(channel, null, () -> false).probeLink()).isEqualTo(LinkProbe.State.CONFIRMED);
     }
 
     @Test

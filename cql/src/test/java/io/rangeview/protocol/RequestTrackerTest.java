@@ -183,7 +183,7 @@ final class RequestTrackerTest {
                         .origin()
                         .issueTime()
                         .latestMicros())
-                .isEqualTo(driver == Driver.OTHER ? nowMicros : issueMicros);
+                .isEqualTo(driver.isSupported() ? issueMicros : nowMicros);
     }
 
     @ParameterizedTest
@@ -310,6 +310,25 @@ final class RequestTrackerTest {
 
         assertThat(exchange(createRequest("text", nowMicros)).origin().attempt().mayBeSpeculative())
                 .isEqualTo(driver == Driver.NODE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', BLOCKING", "github.com/gocql/gocql, BLOCKING", "DataStax Java Driver, NONE", "C# Driver, NONE"})
+    void onlyGocqlBlocksInEachCall(String driverName, Attempt.Declaration expected) {
+        tracker = createTracker(Driver.parseName(driverName));
+
+        assertThat(exchange(createRequest("text", nowMicros)).origin().attempt().declaration())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void batchOfGocqlIsChallengedOnlyIfItsClockIsSlow() {
+        tracker = createTracker(Driver.GOCQL);
+        assertThat(challenge(createRequest(PREPARED_ID, nowMicros))).isNull();
+
+        tracker = createTracker(Driver.GOCQL);
+        assertThat(challenge(createRequest(PREPARED_ID, nowMicros - 30 * SECOND)))
+                .isInstanceOf(Unprepared.class);
     }
 
     private static OrderPayload decodePayload(long... numbers) {

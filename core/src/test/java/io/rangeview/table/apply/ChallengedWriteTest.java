@@ -531,6 +531,40 @@ final class ChallengedWriteTest {
                 .isEqualTo(Answer.APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void speculationOfABlockingDriverIsChallengedAfterAnotherClientsWrite(boolean isFirstAttemptEvicted) {
+        write(createBlockingArrival(), NORTH);
+        WriteTimestamp speculation = createBlockingArrival();
+        if (isFirstAttemptEvicted) {
+            evictWrites();
+            range.advanceTime(Duration.ofMillis(100));
+        }
+        range.advanceTime(Duration.ofMillis(1));
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
+
+        assertThat(write(speculation, NORTH)).isEqualTo(Answer.CHALLENGED);
+        assertThat(write(confirm(createBlockingArrival()), NORTH)).isEqualTo(Answer.APPLIED);
+    }
+
+    @Test
+    void blockingDriverSetsAValueBackOrRacesWithANewValueWithoutAChallenge() {
+        write(createBlockingArrival(), NORTH);
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
+        range.advanceTime(Duration.ofMillis(1));
+        assertThat(write(createBlockingArrival(), NORTH)).isEqualTo(Answer.APPLIED);
+
+        WriteTimestamp concurrentWrite = createBlockingArrival();
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
+        assertThat(write(concurrentWrite, update(1, DEPOT, "east"))).isEqualTo(Answer.APPLIED);
+    }
+
+    private WriteTimestamp createBlockingArrival() {
+        long micros = range.getNowMicros();
+        return createTimestamp(WRITER, micros, Declaration.BLOCKING, micros)
+                .withIssueTime(new IssueTime(micros + 1000, 500));
+    }
+
     /** Returns the timestamp of a stock driver's write that arrives now, on a connection that shows no delay. */
     private WriteTimestamp createArrival(long writerId, long micros) {
         return createTimestamp(writerId, micros, Declaration.NONE, micros)

@@ -1,0 +1,22 @@
+# A speculative execution of gocql replaced another client's later write
+
+**Found by** an independent model tester (clients).
+
+**How it showed.** A wrote 1 with speculative executions, and was acknowledged. B then wrote 2. A's delayed attempt arrived, and the row ended as 1: in 8 of 18 trials with packet loss, and 9 times in 50 s on a busy machine without a fault.
+
+**Cause.** gocql takes a new timestamp for each attempt, and has no client id. The only check for such an attempt needed a known delay of over 50 ms, and skipped logged batches.
+
+**Fix.** Every call of gocql blocks, so a resend passes no later write, and its attempts are marked as `BLOCKING`. A range challenges one if it has an equal write of that writer, followed by a foreign write
+that may have been applied since the attempt was sent. gocql does not answer for a call that has returned. The same trials replaced none.
+
+**Wrong guess:** that this holds for batches. `executeBatch` uses the batch's context and not the attempt's, so it answered the challenge, and 6 of 12 logged batches still replaced the write. A batch now gets `WriteTimeout` instead.
+
+**Still open.** A logged batch is checked only when it is prepared, so a foreign write between that and its commit is replaced: 1 and 4 times in two runs of 40 s on a busy machine, which replaced nothing by a single write or an unlogged batch.
+Its votes would have to report such a write. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict. A batch that is over 2 s late and first on its connection passes for a slow clock's.
+
+**gocql's retries** are not recognized, and cannot be. A retry calls the same function as the application's next `Exec`, with a new timestamp, and is awaited. So it has that call's bytes and answers every error as it does. Only refusing every repeated
+statement would stop a second append. gocql retries nothing by default.
+
+**Tests.** `ChallengedWriteTest.speculationOfABlockingDriverIsChallengedAfterAnotherClientsWrite`, and `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow`.
+
+**Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a write that repeats its own recent values while another client changes those cells takes two more round trips. A batch then times out, as it does if it meets any other challenge with a correct clock.
