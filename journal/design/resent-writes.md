@@ -70,7 +70,7 @@ Python 3.25 inserted rows with a clustering key from `now()` into one partition 
 In the middle column, a new write took another one's challenge, whose answer was then challenged again. The marker fixes that: the driver's retry takes its consistency level from the error,
 so the node can choose an unusual one. We had believed that no error makes a driver echo a value.
 
-**It was [kept](../bugs/write-order/resend-without-timestamp.md) only in 0.5.0.** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
+**It was not kept, nor were [two later variants](../bugs/write-order/resend-without-timestamp.md).** It ends the duplicates, but an application that turns retries off, and so never resends, would get timeouts without any fault. A longer memory would only remove the last row.
 Challenging only after the earlier connection has closed would miss a connection that has broken only at the client's end, and still refuse a script that runs twice.
 The two applications differ only in how they react to an error, and one of them shows every error to its caller.
 
