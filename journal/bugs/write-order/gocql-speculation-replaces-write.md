@@ -10,6 +10,7 @@
 that may have been applied since the attempt was sent. gocql does not answer for a call that has returned. The same trials replaced none.
 
 **Wrong guess:** that this holds for batches. `executeBatch` uses the batch's context and not the attempt's, so it answered the challenge, and 6 of 12 logged batches still replaced the write. A batch now gets `WriteTimeout` instead.
+The existing hash of a write's values collides for integers that are 225 apart, which timed out 9 of 8,854 requests of a client without speculation. These attempts now have a stronger one.
 
 **Still open.** A logged batch is checked only when it is prepared, so a foreign write between that and its commit is replaced: 1 and 4 times in two runs of 40 s on a busy machine, which replaced nothing by a single write or an unlogged batch.
 Its votes would have to report such a write. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict. A batch that is over 2 s late and first on its connection passes for a slow clock's.

@@ -559,6 +559,15 @@ final class ChallengedWriteTest {
         assertThat(write(concurrentWrite, update(1, DEPOT, "east"))).isEqualTo(Answer.APPLIED);
     }
 
+    @Test
+    void blockingDriversValuesWithEqualPolynomialHashesAreDifferentWrites() {
+        write(createBlockingArrival(), update(1, DEPOT, "Aa"));
+        WriteTimestamp concurrentWrite = createBlockingArrival();
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
+
+        assertThat(write(concurrentWrite, update(1, DEPOT, "BB"))).isEqualTo(Answer.APPLIED);
+    }
+
     private WriteTimestamp createBlockingArrival() {
         long micros = range.getNowMicros();
         return createTimestamp(WRITER, micros, Declaration.BLOCKING, micros)
