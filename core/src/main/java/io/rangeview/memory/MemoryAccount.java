@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Invariant: a parent's {@code usedBytes} is the sum of its children's charges. A charge is the guarantee plus the borrowed bytes in
  * whole blocks, so most calls write only this account's counter.
  *
- * <p>Work that is alone in its account is admitted at any size. So no work waits for another account, and waits cannot form a cycle.
- * The excess is charged too, which stops the borrowing of other accounts until it is released.
+ * <p>Work that is alone in its account may exceed the limit. The excess is charged too, which stops the borrowing of other accounts
+ * until it is released. Work whose size only the stored rows bound must also satisfy {@link MemoryAccounts#allowsOverdraft}.
  */
 public final class MemoryAccount {
     private static final int BLOCKS_PER_ROOT = 1024;

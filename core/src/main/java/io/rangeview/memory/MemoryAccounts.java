@@ -17,6 +17,16 @@ public final class MemoryAccounts {
     /** A shard's share of the root beyond which its queues do not grow. */
     public static final long FULL_QUEUE_SHARD_BYTES = computeShardBytes(MAX_QUEUE_BYTES);
 
+    /** The work of these uses takes a multiple of its rows' size, and waits for no other request while it holds that memory. */
+    private static final List<MemoryUse> TRANSIENT_USES = List.of(
+            MemoryUse.LARGE_ENTRIES, MemoryUse.PARTITION_READS, MemoryUse.SCAN_READS, MemoryUse.DECODED_REPLIES);
+
+    /** The rest of the root is for a large log entry, which starts whatever other accounts hold. */
+    private static final double OVERDRAFT_ROOT_PERCENT = 100 - MemoryUse.LARGE_ENTRIES.maxPercent;
+
+    /** Ordinary load keeps {@link #TRANSIENT_USES} below an eighth of the root, and at least this size counts as ordinary. */
+    private static final long MIN_ORDINARY_TRANSIENT_BYTES = 8L << 20;
+
     private final MemoryAccount root;
     private final Map<MemoryUse, List<MemoryAccount>> accountsByUse = new EnumMap<>(MemoryUse.class);
 
@@ -61,6 +71,37 @@ public final class MemoryAccounts {
     /** Returns the sum of all guarantees and borrowed bytes. */
     public long getChargedBytes() {
         return root.getUsedBytes();
+    }
+
+    /**
+     * Returns whether a request that is alone in its account may take {@code addedBytes} beyond that account's limit. It may while all
+     * accounts fit the root beside a large log entry. Otherwise no other large work of {@link #TRANSIENT_USES} may run on the node. That
+     * work waits for no request, so waits for it cannot form a cycle. Apply never calls this, and so has priority.
+     *
+     * @param ownTransientBytes the part of {@link #TRANSIENT_USES} that the request itself holds
+     */
+    public boolean allowsOverdraft(long addedBytes, long ownTransientBytes) {
+        long otherTransientBytes =
+                TRANSIENT_USES.stream().mapToLong(this::sumUsedBytes).sum() - ownTransientBytes;
+        return otherTransientBytes <= Math.max(MIN_ORDINARY_TRANSIENT_BYTES, getRootBytes() / 8)
+                || sumUnevictableBytes() + addedBytes <= computeShare(getRootBytes(), OVERDRAFT_ROOT_PERCENT);
+    }
+
+    /** Reserves {@code addedBytes} in {@code account} if they are within its limit, or {@link #allowsOverdraft} is true. */
+    public synchronized boolean tryReserveWithOverdraft(
+            MemoryAccount account, long addedBytes, long ownTransientBytes) {
+        boolean isAllowed = account.hasRoomFor(addedBytes) || allowsOverdraft(addedBytes, ownTransientBytes);
+        if (isAllowed) {
+            account.addBytes(addedBytes);
+        }
+        return isAllowed;
+    }
+
+    private long sumUnevictableBytes() {
+        return accountsByUse.keySet().stream()
+                .filter(use -> use.reaction != MemoryUse.Reaction.EVICT)
+                .mapToLong(this::sumUsedBytes)
+                .sum();
     }
 
     public long sumUsedBytes(MemoryUse use) {

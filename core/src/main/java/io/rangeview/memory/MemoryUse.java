@@ -42,7 +42,11 @@ public enum MemoryUse {
     LARGE_BUCKET_READS(Group.READS, Scope.NODE, Reaction.WAIT, 0, 15),
     REFERENCED_VALUES(Group.READS, Scope.NODE, Reaction.WAIT, 2, 30),
     WAITING_VIEW_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 1, 15),
+    /** Large results, from the request for them until they have arrived from another node. */
+    REMOTE_REPLIES(Group.READS, Scope.NODE, Reaction.WAIT, 0, 45),
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
+    /** Large rows while functions are applied to them. */
+    DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),
     LARGE_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 2, 45);
 
     /** The children of the root. No other group can take a group's guarantee, and its leaves share what exceeds their own. */

@@ -1,6 +1,7 @@
 package io.rangeview.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.memory.MemoryAccounts;
@@ -9,7 +10,6 @@ import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.plan.ResultMemory;
 import io.rangeview.schema.Values;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,6 @@ final class LoneRequestMemoryTest {
 
     /** {@code Overloaded} asks for a retry, which can never succeed. */
     @Test
-    @ExpectedFailure(message = "[kind of the failure]")
     void unpagedResultWithinTheLimitIsNotOverloadedOnAnIdleNode() {
         QueryFixture fixture = new QueryFixture("CREATE TABLE scans (id int PRIMARY KEY, image blob)");
         for (int id = 0; id < 45; id++) {
@@ -36,16 +35,18 @@ final class LoneRequestMemoryTest {
         Throwable failure = catchThrowable(() -> fixture.waitForResult(
                 processor.executeQuery("SELECT * FROM scans", QueryOptions.DEFAULT, fixture.client)));
 
-        if (failure != null) {
-            assertThat(((QueryException) failure).getKind())
-                    .as("kind of the failure")
-                    .isEqualTo(QueryException.Kind.INVALID);
-        }
+        assertThat(failure).isNull();
+
+        memory.getAccount(MemoryUse.LARGE_ENTRIES).addBytes(80 * MEBIBYTE);
+        assertThatThrownBy(() -> fixture.waitForResult(
+                        processor.executeQuery("SELECT * FROM scans", QueryOptions.DEFAULT, fixture.client)))
+                .isInstanceOfSatisfying(
+                        QueryException.class,
+                        refusal -> assertThat(refusal.getKind()).isEqualTo(QueryException.Kind.OVERLOADED));
     }
 
     /** An apply and two reads within their limits already take nearly all of that node's heap of 214 MiB. */
     @Test
-    @ExpectedFailure(message = "[reservation for a further large reply]")
     void largeReplyIsNotAdmittedWhileOtherLoneRequestsExceedTheRoot() {
         memory.getAccount(MemoryUse.LARGE_ENTRIES).addBytes(80 * MEBIBYTE);
         memory.getAccount(MemoryUse.PARTITION_READS, 0).addBytes(4 * 14 * MEBIBYTE);

@@ -10,6 +10,7 @@ import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
@@ -94,8 +95,8 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters, IntSupp
                 Optional<ReadResult> page = replica.getLargeEntryPermits()
                         .runTask(permitAcquirer -> reader.readPage(lastIndex, byteCount -> {
                             read.reserveResultBytes(byteCount);
-                            // Each shard admits one read beyond its account.
-                            permitAcquirer.accept(byteCount);
+                            // The permit excludes a large log entry. The read's own account counts the bytes.
+                            permitAcquirer.accept(Math.min(byteCount, ApplyBudget.LARGE_ENTRY_BYTES + 1));
                         }));
                 counters.add(
                         Counters.Counter.CHANGE_STREAM_SERVED_CHANGES, page.isPresent() ? reader.getChangeCount() : 0);

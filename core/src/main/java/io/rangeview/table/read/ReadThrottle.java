@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +31,8 @@ import java.util.function.Supplier;
  *
  * <p>The size of a result is unknown before the read, so the number of running reads follows the size of recent
  * results. When large results follow small ones, a worker that finds the limit reached returns its read to the queue. So that
- * many workers do not each build one meanwhile, a large result is reserved before its values are loaded.
+ * many workers do not each build one meanwhile, a large result is reserved before its values are loaded. A read whose result
+ * does not fit beside the node's other large work waits outside the queue, so that it delays no small read.
  *
  * <p>Scans have a queue of their own. While the shard serves other reads, one scan runs at a time, so that a point read waits for
  * no scan however many there are.
@@ -49,12 +51,15 @@ public final class ReadThrottle {
     /** Every worker may build a result of this size. */
     private static final int UNRESERVED_RESULT_BYTES = 2 * RowReader.MAX_RESULT_BYTES;
 
+    private static final long OVERDRAFT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final int ESTIMATE_DECAY_DIVISOR = 16;
     private static final int MAX_SPARE_BUFFER_COUNT = 4;
     private static final int MAX_SPARE_BUFFER_BYTES = 384 << 10;
 
     private final ShardRuntime runtime;
     private final PendingTasks pendingTasks;
+    private final MemoryAccounts nodeMemory;
     private final ReadQueue partitionQueue;
     private final ReadQueue scanQueue;
 
@@ -82,6 +87,9 @@ public final class ReadThrottle {
         private final long arrivalNanos = runtime.getNowNanos();
         private int resultBytes;
         private long reservedBytes;
+
+        /** The reservation that {@link MemoryAccounts#allowsOverdraft} has refused to the last task, or 0. */
+        private long refusedBytes;
 
         private Read(ReadQueue queue, long deadlineNanos, Consumer<Reply> refusalCallback) {
             this.queue = queue;
@@ -139,7 +147,7 @@ public final class ReadThrottle {
             return result;
         }
 
-        /** Lets the result grow to {@code byteCount}. It may exceed the limit while no other read has a reservation. */
+        /** Lets the result grow to {@code byteCount}. It may exceed the limit while no other read of its queue has a reservation. */
         public void reserveResultBytes(long byteCount) {
             long addedBytes = PEAK_BYTES_PER_RESULT_BYTE * byteCount - reservedBytes;
             if (byteCount <= UNRESERVED_RESULT_BYTES || addedBytes <= 0) {
@@ -147,12 +155,13 @@ public final class ReadThrottle {
             }
             boolean hasRoom = queue.reservedBytes.addAndGet(addedBytes)
                     <= Math.max(queue.memory.getLimitBytes(), reservedBytes + addedBytes);
-            reservedBytes += addedBytes;
-            queue.memory.addBytes(addedBytes);
-            if (!hasRoom) {
+            if (!hasRoom || !nodeMemory.tryReserveWithOverdraft(queue.memory, addedBytes, reservedBytes)) {
+                refusedBytes = hasRoom ? reservedBytes + addedBytes : 0;
+                queue.reservedBytes.addAndGet(-addedBytes);
                 releaseReservation();
                 throw new MemoryExhaustedException();
             }
+            reservedBytes += addedBytes;
         }
 
         private void releaseReservation() {
@@ -177,6 +186,7 @@ public final class ReadThrottle {
 
         private <T> void startTask(Supplier<T> task, Consumer<T> callback) {
             queue.runningReadCount++;
+            refusedBytes = 0;
             queue.workers.<Optional<Runnable>>submit(
                     () -> queue.hasRoomForResult() ? runTask(task, callback) : Optional.empty(), result -> {
                         queue.runningReadCount--;
@@ -184,6 +194,8 @@ public final class ReadThrottle {
                         if (result.isPresent()) {
                             queue.recordDelivery(resultBytes);
                             result.get().run();
+                        } else if (refusedBytes > 0) {
+                            awaitOverdraft(new WaitingRead(this, () -> startTask(task, callback)));
                         } else {
                             // Otherwise the read would start again at once.
                             queue.estimatedResultBytes = Math.max(
@@ -193,6 +205,18 @@ public final class ReadThrottle {
                         }
                         queue.startWaitingReads();
                     });
+        }
+
+        /** Polls, because other threads release the memory. The queue refuses a read that returns to it after its deadline. */
+        private void awaitOverdraft(WaitingRead waitingRead) {
+            runtime.loop().schedule(OVERDRAFT_POLL_NANOS, () -> {
+                if (runtime.getNowNanos() - deadlineNanos >= 0 || nodeMemory.allowsOverdraft(refusedBytes, 0)) {
+                    queue.waitingReads.addFirst(waitingRead);
+                    queue.startWaitingReads();
+                } else {
+                    awaitOverdraft(waitingRead);
+                }
+            });
         }
     }
 
@@ -264,6 +288,7 @@ public final class ReadThrottle {
     public ReadThrottle(ShardRuntime runtime, PendingTasks pendingTasks, MemoryAccounts memory) {
         this.pendingTasks = pendingTasks;
         this.runtime = runtime;
+        this.nodeMemory = memory;
         this.partitionQueue = new ReadQueue(
                 Urgency.NORMAL,
                 memory.getAccount(MemoryUse.PARTITION_READS, runtime.shardIndex()),

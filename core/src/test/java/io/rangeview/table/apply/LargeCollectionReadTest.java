@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.rangeview.memory.MemoryAccounts;
+import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadRequest.Selector;
 import io.rangeview.request.ReadResult;
@@ -70,6 +71,34 @@ final class LargeCollectionReadTest {
 
         assertThat(String.join(" ", events))
                 .isEqualTo("built delivered ".repeat(4).strip());
+    }
+
+    @Test
+    void largeReadWaitsForALargeEntryAndDelaysNoSmallRead() {
+        Simulator simulator = new Simulator(1);
+        ShardRuntime runtime = new SimulatedProcess(
+                        new SimulatedNetwork(simulator),
+                        SimulatedNetwork.getAddress(0),
+                        new SimulatedDisk(simulator),
+                        1)
+                .getShard(0);
+        MemoryAccounts memory = new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1);
+        ReadThrottle throttle = new ReadThrottle(runtime, new PendingTasks(), memory);
+        ReadRequest request = createRequest(Selector.Kind.VALUE, Selector.Kind.WRITE_TIME);
+        long deadlineNanos = runtime.getNowNanos() + Duration.ofSeconds(5).toNanos();
+        List<String> events = new ArrayList<>();
+        memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(80 << 20);
+
+        ReadThrottle.Read read = throttle.createRead(request, deadlineNanos, _ -> events.add("refused"));
+        read.submit(() -> read.readRows(range.range.baseStore, request, List.of()), _ -> events.add("large"));
+        throttle.createRead(request, deadlineNanos, _ -> events.add("refused")).submit(() -> "small", events::add);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(events).containsExactly("small");
+
+        memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(0);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(events).containsExactly("small", "large");
+        assertThat(memory.sumUsedBytes(MemoryUse.PARTITION_READS)).isZero();
     }
 
     @Test

@@ -23,6 +23,8 @@ public final class ResultMemory {
 
     private static final long ALLOWED_BYTES_PER_REPLY_BYTE = 3;
 
+    private final MemoryAccounts memory;
+    private final MemoryAccount decodedReplies;
     private final MemoryAccount mediumResults;
     private final MemoryAccount largeResults;
     private final PendingResultMemory readAheadMemory;
@@ -34,12 +36,16 @@ public final class ResultMemory {
     private long admittedReplyBytes;
 
     public ResultMemory(MemoryAccounts memory) {
+        this.memory = memory;
+        this.decodedReplies = memory.getAccount(MemoryUse.DECODED_REPLIES);
         this.mediumResults = memory.getAccount(MemoryUse.MEDIUM_RESULTS);
         this.largeResults = memory.getAccount(MemoryUse.LARGE_RESULTS);
         this.readAheadMemory = new PendingResultMemory(memory.getAccount(MemoryUse.READ_AHEAD_RESULTS));
     }
 
     private ResultMemory(ResultMemory nodeMemory) {
+        this.memory = nodeMemory.memory;
+        this.decodedReplies = nodeMemory.decodedReplies;
         this.mediumResults = nodeMemory.mediumResults;
         this.largeResults = nodeMemory.largeResults;
         this.readAheadMemory = nodeMemory.readAheadMemory;
@@ -52,7 +58,7 @@ public final class ResultMemory {
 
     /**
      * Reserves the memory to decode {@code replyBytes} and build a result from them, which may exceed the limit while it is alone. Returns
-     * the action that releases it, or null if other results have exhausted the memory.
+     * the action that releases it, or null if other requests have exhausted the memory.
      */
     public @Nullable Runnable admitReply(long replyBytes) {
         long reservedBytes = RESERVED_BYTES_PER_REPLY_BYTE * replyBytes;
@@ -60,18 +66,24 @@ public final class ResultMemory {
         if (reservedBytes <= MAX_MEDIUM_BYTES) {
             return () -> {};
         }
-        synchronized (largeResults) {
-            if (largeResults.getUsedBytes() > computeLimit(largeResults, countLargeBytes(), false)) {
+        synchronized (decodedReplies) {
+            long usedBytes = largeResults.getUsedBytes() + decodedReplies.getUsedBytes();
+            long limitBytes = Math.max(
+                    countLargeBytes() + countDecodedBytes(), computeLimit(decodedReplies, countDecodedBytes(), false));
+            if (usedBytes > limitBytes
+                    || !memory.tryReserveWithOverdraft(decodedReplies, reservedBytes, countDecodedBytes())) {
                 return null;
             }
-            addReplyBytes(replyBytes);
         }
-        return () -> addReplyBytes(-replyBytes);
+        addReplyBytes(replyBytes);
+        return () -> {
+            addReplyBytes(-replyBytes);
+            decodedReplies.releaseBytes(reservedBytes);
+        };
     }
 
     private synchronized void addReplyBytes(long replyBytes) {
         admittedReplyBytes += replyBytes;
-        largeResults.addBytes(RESERVED_BYTES_PER_REPLY_BYTE * replyBytes);
     }
 
     private synchronized void addLargeBytes(long byteCount) {
@@ -81,7 +93,12 @@ public final class ResultMemory {
 
     /** Returns this request's part of {@link #largeResults}. */
     private synchronized long countLargeBytes() {
-        return largeBytes + RESERVED_BYTES_PER_REPLY_BYTE * admittedReplyBytes;
+        return largeBytes;
+    }
+
+    /** Returns this request's part of {@link #decodedReplies}. */
+    private synchronized long countDecodedBytes() {
+        return RESERVED_BYTES_PER_REPLY_BYTE * admittedReplyBytes;
     }
 
     private synchronized boolean exceedsAdmittedBytes() {
@@ -129,7 +146,7 @@ public final class ResultMemory {
 
         /** As {@link #isExhausted}, for a result that cannot end early. Medium pages alone do not cause its refusal. */
         public boolean exceedsUnpagedLimit() {
-            return exceedsLargeLimit(false) || exceedsMediumLimit(true);
+            return (exceedsLargeLimit(false) && !mayOverdraw()) || exceedsMediumLimit(true);
         }
 
         /** Returns whether state that cannot shrink must be refused. Pages stop growing well before, so they alone cause no refusal. */
@@ -139,6 +156,11 @@ public final class ResultMemory {
 
         public void releaseBytes() {
             addBytes(-heldBytes);
+        }
+
+        /** The fixed limit of a result bounds such a result. */
+        private boolean mayOverdraw() {
+            return largeResults.getUsedBytes() <= countLargeBytes() && memory.allowsOverdraft(0, countDecodedBytes());
         }
 
         private boolean exceedsLargeLimit(boolean isHard) {
