@@ -19,8 +19,10 @@ final class PendingCalls {
     private final Int2IntCounterMap viewReadCountsByRange = new Int2IntCounterMap(0);
     private final MemoryAccount writeMemory;
     private final MemoryAccount readMemory;
+    private final ReplyReservations replyReservations;
 
-    PendingCalls(CoordinatorEnvironment environment) {
+    PendingCalls(CoordinatorEnvironment environment, ReplyReservations replyReservations) {
+        this.replyReservations = replyReservations;
         this.environment = environment;
         this.writeMemory = environment.getAccount(MemoryUse.WRITE_REQUESTS);
         this.readMemory = environment.getAccount(MemoryUse.READ_REQUESTS);
@@ -56,6 +58,7 @@ final class PendingCalls {
     void removeCall(Call call) {
         call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
         call.leaveWindow();
+        replyReservations.releaseCall(call);
         callsById.remove(call.getId());
         addViewReadCount(call, -1);
         getAccount(call.getOperation()).releaseBytes(call.getOperation().getWeightBytes());

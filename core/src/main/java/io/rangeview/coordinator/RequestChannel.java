@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.Reply;
@@ -19,8 +20,10 @@ import org.agrona.collections.Long2ObjectHashMap;
  *
  * <pre>
  * request   attempt (varint), range (varint), {@link RangeRequest},
- *           the sender's monotonic clock (8 bytes), the nanoseconds until the deadline (varint)
- * response  attempt (varint), {@link Reply}
+ *           the sender's monotonic clock (8 bytes), the nanoseconds until the deadline (varint),
+ *           for a read from feature version 7: the allowed bytes of its rows (varint)
+ * response  attempt (varint), {@link Reply},
+ *           if that replaces rows above the allowed bytes: the replica's node id (8 bytes), their size (varint)
  * </pre>
  */
 final class RequestChannel {
@@ -35,13 +38,26 @@ final class RequestChannel {
     private final Long2ObjectHashMap<SenderClock> clocksBySenderId = new Long2ObjectHashMap<>();
     private final RequestHandler requestHandler;
     private final ReplyHandler replyHandler;
+    private final ReplyReservations reservations;
 
     @FunctionalInterface
     interface ReplyHandler {
         void handleReply(long callId, int attempt, Reply reply);
     }
 
-    RequestChannel(CoordinatorEnvironment environment, RequestHandler requestHandler, ReplyHandler replyHandler) {
+    /** Takes a refusal in place of rows that exceed {@link ReplyReservations#getAllowedBytes}. */
+    @FunctionalInterface
+    interface OversizeHandler {
+        void handleOversize(long callId, int attempt, Reply.Retry refusal, long nodeId, int resultBytes);
+    }
+
+    RequestChannel(
+            CoordinatorEnvironment environment,
+            RequestHandler requestHandler,
+            ReplyReservations reservations,
+            ReplyHandler replyHandler,
+            OversizeHandler oversizeHandler) {
+        this.reservations = reservations;
         this.environment = environment;
         this.congestedBytes = Math.max(
                 MIN_CONGESTED_BYTES,
@@ -51,9 +67,15 @@ final class RequestChannel {
         this.requestHandler = requestHandler;
         this.replyHandler = replyHandler;
         this.endpoint = new RpcEndpoint(runtime.nodeId(), transport, Channel.REQUEST);
-        endpoint.setListeners(
-                this::handleRequest,
-                (callId, reader) -> replyHandler.handleReply(callId, reader.readVarInt(), Reply.readFrom(reader)));
+        endpoint.setListeners(this::handleRequest, (callId, reader) -> {
+            int attempt = reader.readVarInt();
+            Reply reply = Reply.readFrom(reader);
+            if (reply instanceof Reply.Retry refusal && reader.hasRemaining()) {
+                oversizeHandler.handleOversize(callId, attempt, refusal, reader.readLong(), reader.readVarInt());
+            } else {
+                replyHandler.handleReply(callId, attempt, reply);
+            }
+        });
         transport.addPeerListener((nodeId, _) -> clocksBySenderId.remove(nodeId));
     }
 
@@ -71,10 +93,16 @@ final class RequestChannel {
             return;
         }
         long nowNanos = runtime.getNowNanos();
+        boolean statesAllowance = !call.getOperation().isWrite()
+                && environment.metadata().get().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
+        long allowedBytes = statesAllowance ? reservations.getAllowedBytes(call) : 0;
         endpoint.sendRequest(new RpcRoute(call.getTargetId(), destinationId), callId, writer -> {
             writer.writeVarLong(attempt).writeVarLong(call.getRange());
             request.writeTo(writer);
             writer.writeLong(nowNanos).writeVarLong(Math.max(0, call.getDeadlineNanos() - nowNanos));
+            if (statesAllowance) {
+                writer.writeVarLong(allowedBytes);
+            }
         });
     }
 
@@ -88,32 +116,45 @@ final class RequestChannel {
         long deadlineNanos = clocksBySenderId
                 .computeIfAbsent(senderId, _ -> new SenderClock(runtime.getNowNanos()))
                 .translateDeadline(reader.readLong(), reader.readVarLong(), nowNanos);
+        long allowedBytes = reader.hasRemaining() ? reader.readVarLong() : Long.MAX_VALUE;
         if (deadlineNanos - nowNanos > 0) {
             ClusterMetadata metadata = environment.metadata().get();
             RequestValidator.validateRequest(request, range, metadata.getLayout(), metadata.schema());
             requestHandler.handleRequest(
-                    senderId,
-                    range,
-                    request,
-                    deadlineNanos,
-                    reply -> sendReply(
-                            caller, attempt, refuseIfCongested(caller.route().peerId(), reply)));
+                    senderId, range, request, deadlineNanos, reply -> sendReply(caller, attempt, reply, allowedBytes));
         }
     }
 
     /** Rows must not fill the connection's queue, because the transport would then drop replies and view rows. */
     private Reply refuseIfCongested(long nodeId, Reply reply) {
-        if (reply instanceof Reply.Success success
-                && success.result() != null
-                && success.result().rows().length > MAX_SMALL_RESULT_BYTES
-                && transport.getQueuedBytes(nodeId) > congestedBytes) {
+        if (countRowBytes(reply) > MAX_SMALL_RESULT_BYTES && transport.getQueuedBytes(nodeId) > congestedBytes) {
             String cause = "its replica has " + transport.getQueuedBytes(nodeId) + " unsent bytes for the coordinator";
-            return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
+            return createRefusal(cause);
         }
         return reply;
     }
 
-    private void sendReply(RpcEndpoint.Caller caller, int attempt, Reply reply) {
-        endpoint.sendResponse(caller, writer -> reply.writeTo(writer.writeVarLong(attempt)));
+    private void sendReply(RpcEndpoint.Caller caller, int attempt, Reply reply, long allowedBytes) {
+        int rowBytes = countRowBytes(reply);
+        boolean isOversized = rowBytes > allowedBytes;
+        Reply sentReply = isOversized
+                ? createRefusal("the coordinator has not reserved the memory for a result of " + rowBytes + " bytes")
+                : refuseIfCongested(caller.route().peerId(), reply);
+        endpoint.sendResponse(caller, writer -> {
+            sentReply.writeTo(writer.writeVarLong(attempt));
+            if (isOversized) {
+                writer.writeLong(runtime.nodeId()).writeVarLong(rowBytes);
+            }
+        });
+    }
+
+    private static int countRowBytes(Reply reply) {
+        return reply instanceof Reply.Success success && success.result() != null
+                ? success.result().rows().length
+                : 0;
+    }
+
+    private static Reply createRefusal(String cause) {
+        return new Reply.Retry(new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE);
     }
 }

@@ -41,6 +41,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * the attempt's node is unreachable     at once
  * the replica cannot serve              at once in the first round, then with exponential backoff
  * the range is overloaded               after a pause if the retry budget allows, otherwise the call fails
+ * the result needs a reservation        to the same replica, once {@link ReplyReservations} has granted it
  * no reply within the attempt timeout   once the retry budget allows
  * </pre>
  *
@@ -66,6 +67,7 @@ public final class ShardCoordinator {
     private final RelaySelector relays;
     private final ReplicaSelector selector;
     private final ReplacedValues replacedValues;
+    private final ReplyReservations replyReservations;
     private final RequestChannel channel;
     private final WriteSequencer sequencer;
     private final PendingCalls calls;
@@ -96,12 +98,16 @@ public final class ShardCoordinator {
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
         this.selector = new ReplicaSelector(environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS);
         this.replacedValues = new ReplacedValues(runtime);
+        this.replyReservations =
+                new ReplyReservations(environment.memory(), runtime.loop(), this::startReservedAttempt);
         this.channel = new RequestChannel(
                 environment,
                 new RequestHandler(environment, replicas, viewReader, readThrottle, replacedValues),
-                this::handleReply);
+                replyReservations,
+                this::handleReply,
+                this::handleOversize);
         this.sequencer = new WriteSequencer(runtime.incarnation());
-        this.calls = new PendingCalls(environment);
+        this.calls = new PendingCalls(environment, replyReservations);
         this.heldWrites = new HeldWrites(environment, calls, dispatchWindow, this::startAttempt);
         this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
         this.writeLimiter =
@@ -112,6 +118,7 @@ public final class ShardCoordinator {
         environment.transport().addPeerListener((nodeId, isReachable) -> {
             if (!isReachable) {
                 writeWindowsByNodeId.remove(nodeId);
+                replyReservations.releaseNode(nodeId);
                 calls.listCalls(call -> call.getTargetId() == nodeId).forEach(this::handleLostAttempt);
             }
         });
@@ -359,6 +366,30 @@ public final class ShardCoordinator {
         }
     }
 
+    /** An earlier attempt counts too, because each attempt for a large result may take longer than the attempt timeout. */
+    private void handleOversize(long callId, int attempt, Reply.Retry refusal, long nodeId, int resultBytes) {
+        Call call = calls.findCall(callId);
+        if (call == null) {
+            return;
+        }
+        CallTrace trace = call.getAdmission().trace();
+        if (trace != null) {
+            trace.recordReply(call, attempt, refusal);
+        }
+        if (replyReservations.requestReservation(call, attempt, nodeId, resultBytes)) {
+            call.recordRefusal(refusal.cause());
+        }
+    }
+
+    private void startReservedAttempt(Call call, long nodeId) {
+        if (environment.transport().isReachable(nodeId)) {
+            startAttempt(call, nodeId);
+        } else {
+            replyReservations.releaseNode(nodeId);
+            startAttempt(call);
+        }
+    }
+
     private void applyReply(Call call, int attempt, Reply reply) {
         switch (reply) {
             case Reply.Success success -> {
@@ -376,6 +407,7 @@ public final class ShardCoordinator {
                 call.getOperation().fail(failure);
             }
             case Reply.Retry retry -> {
+                replyReservations.releaseAttempt(call, attempt);
                 call.closeAttempt(attempt, retry.cause());
                 if (call.isCurrentAttempt(attempt)) {
                     handleRetry(call, retry);

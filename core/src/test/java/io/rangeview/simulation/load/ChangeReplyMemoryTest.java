@@ -15,10 +15,10 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.stream.ResultChange;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,6 @@ final class ChangeReplyMemoryTest {
     private long replyBytes;
 
     @Test
-    @ExpectedFailure(message = "[bytes of the replies in flight]")
     void repliesInFlightFitInTheMemoryOfTheCoordinator() {
         Table table = ChangeStreams.setEnabled(Shipments.TABLE, true);
         cluster.waitFor(cluster.call(
@@ -61,9 +60,10 @@ final class ChangeReplyMemoryTest {
             return false;
         });
 
-        IntStream.range(0, CONSUMER_COUNT)
-                .forEach(_ ->
-                        cluster.call(coordinator, node -> node.getDatabase().readChanges(request)));
+        var reads = IntStream.range(0, CONSUMER_COUNT)
+                .mapToObj(_ ->
+                        cluster.call(coordinator, node -> node.getDatabase().readChanges(request)))
+                .toList();
         cluster.waitUntil("the first large reply is sent", () -> replyBytes >= MANIFEST_BYTES);
         // No reply arrives within this time.
         cluster.runFor(LINK_DELAY.dividedBy(2));
@@ -71,5 +71,16 @@ final class ChangeReplyMemoryTest {
         assertThat(replyBytes)
                 .as("bytes of the replies in flight")
                 .isLessThan(MemoryAccounts.computeShardBytes(QUEUE_BYTES));
+
+        cluster.waitUntil("all reads end", () -> reads.stream().allMatch(CompletableFuture::isDone));
+        assertThat(reads)
+                .anyMatch(read ->
+                        !read.isCompletedExceptionally() && read.resultNow().rows().length >= MANIFEST_BYTES);
+        // A leaked reservation would block this read.
+        assertThat(cluster.waitFor(cluster.call(
+                                coordinator, node -> node.getDatabase().readChanges(request)))
+                        .rows()
+                        .length)
+                .isGreaterThanOrEqualTo(MANIFEST_BYTES);
     }
 }
