@@ -27,14 +27,17 @@ import org.jspecify.annotations.Nullable;
  * audited   -> discarded  it has failed, and a contradicting voter has passed
  * </pre>
  *
- * <p>Invariant: the chain at the <em>verified</em> index has matched another voter's, or this replica is the only voter or a {@link SoleSurvivor}. In a dispute it has
- * matched a majority's. So two of five with equal drift stop confirming each other once a third contradicts them, and never outvote it.
+ * <p>Invariant: the chain at the <em>verified</em> index has matched another voter's, or this replica is the only voter or a {@link SoleSurvivor}. In a dispute, and among five voters, it has
+ * matched a majority's. So two of five with equal drift neither confirm each other nor outvote a third.
  *
  * <p>Each cause of drift leaves a trace that an audit finds. A row that changed in the store keeps its table from matching the digest, also
  * after it is overwritten. A missed update is a <em>candidate</em>: a successful write without a row change. A candidate alone proves nothing,
  * because a write can rightly have no effect, so one that both sides list does not count.
  */
 public final class DriftDetector {
+    /** With fewer voters, two replicas that drift alike leave no intact majority that could contradict them. */
+    private static final int MIN_VOTERS_FOR_MAJORITY = 5;
+
     static final long AUDIT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** The present state of the replica. */
@@ -246,6 +249,11 @@ public final class DriftDetector {
         survivor.handlePassedAudit();
     }
 
+    /** Returns whether one match is not enough, because two replicas with equal drift could confirm each other beside an intact majority. */
+    public boolean requiresMajority() {
+        return local.getMembership().voters().size() >= MIN_VOTERS_FOR_MAJORITY;
+    }
+
     public boolean isOnlyVoter() {
         Membership membership = local.getMembership();
         return !membership.isJoint() && membership.voters().size() == 1 && membership.isVoter(nodeId);
@@ -341,7 +349,7 @@ public final class DriftDetector {
     }
 
     private Match getConfirmedMatch() {
-        return isDisputed() ? matches.getMajorityMatch() : matches.getLatestMatch();
+        return isDisputed() || requiresMajority() ? matches.getMajorityMatch() : matches.getLatestMatch();
     }
 
     private @Nullable Audit findAudit(long majorityIndex) {

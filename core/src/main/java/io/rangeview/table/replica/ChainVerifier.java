@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Exchanges one replica's delta chain with those of the range's voters, so that a replica which silently skipped or misapplied an
  * entry is found within about a second. Its {@link DriftDetector} draws the conclusions, and this class carries them out.
  *
- * <p>One match is enough to serve, and the leader applies first. So a follower reports each chain to the leader, and to the other followers only
- * once in a check interval, which their {@link AbsenceDetector} and a majority of five need, or while it disagrees with a voter.
+ * <p>Among three voters one match is enough to serve, and the leader applies first. So a follower reports each chain to the leader, and to the other followers only
+ * once in a check interval, which their {@link AbsenceDetector} needs, or while it disagrees with a voter. Among five it reports each chain to all.
  *
  * <p>Under pressure, a follower's batch spans many of the leader's ({@link ApplyPacer}), and needs only the last of their chains. So
  * the leader then withholds its announcements, and answers those of the followers.
@@ -224,7 +224,8 @@ public final class ChainVerifier {
         long nowNanos = runtime.getNowNanos();
         boolean reliesOnLeader = !group.isLeader()
                 && group.getMembershipWithoutWitnesses().isVoter(group.getLeaderId())
-                && !hasUnresolvedMismatch();
+                && !hasUnresolvedMismatch()
+                && !detector.requiresMajority();
         if (reliesOnLeader && nowNanos - lastBroadcastNanos < CHECK_INTERVAL_NANOS) {
             return List.of(group.getLeaderId());
         }

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.availability;
 
 import static io.rangeview.simulation.cluster.ClusterFixtures.findReplica;
+import static io.rangeview.simulation.cluster.ClusterFixtures.isSuccessful;
 import static io.rangeview.simulation.cluster.ClusterFixtures.listFailedReads;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,13 +10,16 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.request.ReadResult;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +90,29 @@ final class FiveReplicaTest {
         cluster.runFor(Duration.ofSeconds(2));
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
 
+        assertReplaced(driftedReplicas);
+    }
+
+    @Test
+    void twoReplicasThatMissedTheSameUpdateAnswerNoRead() {
+        List<Machine> driftedReplicas = replicas.subList(0, 2);
+        List<Long> driftedIds = driftedReplicas.stream()
+                .map(replica -> replica.getDisk().getNodeId())
+                .toList();
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((senderId, receiverId, channel, _) ->
+                        channel == Channel.CHAIN && driftedIds.contains(senderId) != driftedIds.contains(receiverId));
+        missUpdate(driftedReplicas);
+        cluster.runFor(Duration.ofMillis(100));
+
+        CompletableFuture<ReadResult> read = cluster.startRead(replicas.getFirst(), Shipments.TABLE, 0, true);
+
+        if (isSuccessful(cluster, read)) {
+            assertThat(ShipmentCluster.listValues(ModelRow.decodeRows(Shipments.TABLE, read.join()), Shipments.DRIVER))
+                    .containsExactlyInAnyOrder(2, 1, 1, 1);
+        }
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         assertReplaced(driftedReplicas);
     }
 

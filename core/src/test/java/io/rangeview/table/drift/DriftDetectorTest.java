@@ -39,11 +39,13 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     }
 
     @Test
-    void oneMatchOfFiveVerifiesButIsNoMajority() {
+    void fiveVotersNeedTwoMatches() {
         receiveMatch(2, 10);
 
-        assertThat(actions).containsExactly("verified 10");
+        assertThat(actions).isEmpty();
         assertThat(detector.getMajorityIndex()).isZero();
+        receiveMatch(3, 10);
+        assertThat(actions).containsExactly("verified 10");
     }
 
     @Test
@@ -58,13 +60,13 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     }
 
     @Test
-    void twoOfFiveOutvoteNobodyAndStopConfirmingEachOther() {
+    void twoOfFiveOutvoteNobodyAndDoNotConfirmEachOther() {
         agreeAt(5);
         receiveMatch(2, 10);
         receiveMismatch(3, 10);
         receiveMatch(2, 11);
 
-        assertThat(actions).containsExactly("verified 10", "majority 5 to 3", "request chains");
+        assertThat(actions).containsExactly("majority 5 to 3", "request chains");
         assertThat(detector.getVerifiedIndex()).isEqualTo(5);
     }
 
@@ -92,7 +94,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
         receiveMatch(2, 10);
         receive(3, createReport(Kind.MAJORITY, 10, -10, DamagedTables.NONE));
 
-        assertThat(actions).containsExactly("verified 10", "discard");
+        assertThat(actions).containsExactly("discard");
     }
 
     @Test
