@@ -9,6 +9,8 @@ Testers showed 19 scripts in which a late write gave a wrong answer, most with e
 `PipelinedHistoryTest` feeds it short histories on the real range and transaction code, with duplicates, skewed and changing clocks, evictions and stalled coordinators. It still shows that feature version 6 fails.
 It also has list appends, and reads between the writes, except while a write may be late. The workload `pipelines` of the cluster simulation adds elections and restarts, but has neither.
 
+Each of 32 rules and guards was disabled in turn, and a scripted test failed for each. Two got their test for that: `WriteOrder.limitIssueTime`, which only lists depend on, and a reservation's report for another client.
+
 ## The rules
 
 1. **A late write to one partition goes just before its first overtake, by log index** (`LateWrite`). It is refused if a condition or `USING TIMESTAMP` has used its cells since, or if both a foreign write and an earlier one of its client have followed.
@@ -54,7 +56,8 @@ The stock Java driver ran on three nodes that shared four cores with it. Three s
 | 300 threads on 2 of 8 rows, while other sessions contend for other rows | 769 of 1,504 timed out | 0 of 4,399 |
 | The same, 100 ms after another client has written the rows | 308 of 1,745 | 0 of 3,295 |
 
-Without a pause, the other session's last write is within a round trip of the issue on these saturated cores.
+With the client jar, 6% and 4% of the turns without a pause were refused, and none with one. The other session's last write is then within a round trip of the issue on these saturated cores.
+A tester's script that issues the late batch right after the other client's answer still got 137 of 150 refused, beside other load.
 
 ## Closing the chain
 

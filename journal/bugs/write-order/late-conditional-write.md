@@ -11,4 +11,5 @@ Otherwise it is refused, unless both store the same values. [The design](../../d
 
 **Tests.** `LateWriteTest.lateConditionalWriteSucceedsWithoutEffectBeforeALaterWriteThatCoversIt` and `lateConditionalWriteIsRefusedIfItCannotPrecedeALaterConditionalOne`.
 
-**Cost.** Threads that share a session with the jar can get `Invalid` where two of their conditional writes to one cell both hold and arrive in reverse order. The first is missing from the change stream if the second covers it, as a plain one is.
+**Cost.** Threads that share a session with the jar can get `Invalid` where two of their conditional writes to one cell both hold and arrive in reverse order. With 8 threads on 4 rows, that was none of 7,281 updates with `IF EXISTS`, and 77 of 4,212 where half tested a value by storing it again and half incremented it.
+The first is missing from the change stream if the second covers it, as a plain one is.

@@ -29,6 +29,7 @@ import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
+import io.rangeview.table.apply.TestRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -449,6 +450,65 @@ final class LateWriteTest {
         assertThat(answer).isEqualTo(expectedAnswer);
         assertThat(readDepot(0)).isEqualTo(expectedDepot);
         assertThat(ranges.readValue(0, STOP, NOTE)).isEqualTo(includesRow ? null : "late");
+    }
+
+    /** The other client's batch reaches the first one's partition after that has voted, and reserves the lower rank. */
+    @Test
+    void lateBatchIsRefusedIfAnotherClientHasPassedItsClientsEarlierBatch() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        WriteTimestamp second = issueTimestamp(CLIENT);
+        WriteTimestamp third = issueTimestamp(CLIENT);
+        ranges.write(setDepot(3, issueTimestamp(CLIENT), "fourth"));
+        ranges.startTransaction(
+                createWrite(0, WriteTimestamp.NONE, update(2, DEPOT, "unrelated")),
+                createWrite(1, WriteTimestamp.NONE, update(2, DEPOT, "unrelated")));
+        ranges.startTransaction(setDepot(0, first, "first"), setDepot(1, first, "first"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.deliverAll(isRequest(ReserveRank.class).negate());
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        ranges.startTransaction(setDepot(3, other, "other"), setDepot(0, other, "other"));
+        ranges.deliverAll(isOfAttempt(2));
+        ranges.deliverAll(isRequest(Decide.class).negate());
+        ranges.startTransaction(setDepot(1, second, "second"), setDepot(2, second, "second"));
+        ranges.deliverAll(isOfAttempt(3));
+
+        var result = ranges.startTransaction(setDepot(2, third, "third"), setDepot(3, third, "third"));
+        ranges.deliverAll(isOfAttempt(1).negate());
+        ranges.deliverAll();
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
+        assertThat(List.of(readDepot(0), readDepot(1), readDepot(2), readDepot(3)))
+                .containsExactly("first", "second", "second", "other");
+    }
+
+    /** The later batch has the time of its start, which precedes the estimated issue of the first. */
+    @Test
+    void batchWithAHiddenDelayAppendsBeforeALaterOneThatWasUndecidedAtItsArrival() {
+        ranges.addListColumn();
+        long micros = ranges.getNowMicros();
+        WriteTimestamp later = WriteTimestamp.ofDriver(micros + 1, CLIENT);
+        ranges.startTransaction(appendWaypoint(0, later, "b"), appendWaypoint(1, later, "b"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.advanceTime(50_000);
+        WriteTimestamp first = WriteTimestamp.ofDriver(micros, CLIENT)
+                .withIssueTime(new IssueTime(ranges.getNowMicros(), IssueTime.MIN_UNCERTAINTY_MICROS));
+
+        var result = ranges.startTransaction(appendWaypoint(0, first, "a"), appendWaypoint(1, first, "a"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.deliverAll();
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.SUCCESS);
+        assertThat(ranges.readValue(0, STOP, ScriptedRanges.WAYPOINTS)).isEqualTo("ab");
+    }
+
+    private static PartitionWrite appendWaypoint(int range, WriteTimestamp timestamp, String element) {
+        return new PartitionWrite(
+                TestRange.TABLE_ID,
+                2,
+                ScriptedRanges.getPartitionKey(range),
+                List.of(TestWrites.createAppend(STOP, element)),
+                timestamp,
+                false);
     }
 
     private static PartitionWrite requireRow(PartitionWrite write) {

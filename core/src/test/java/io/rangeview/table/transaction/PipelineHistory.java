@@ -6,7 +6,6 @@ import static io.rangeview.table.apply.TestRange.update;
 
 import io.rangeview.request.Attempt;
 import io.rangeview.request.ConditionalBatchResult;
-import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -266,7 +265,7 @@ final class PipelineHistory {
                     .map(cell -> operation.value == null
                             ? new RowOperation.DeleteRow(List.of(Values.encodeInt(cell.row())))
                             : operation.appendedCells.contains(cell)
-                                    ? createAppend(cell, operation.value)
+                                    ? TestWrites.createAppend(cell.row(), operation.value)
                                     : update(cell.row(), cell.column(), operation.value))
                     .toArray(RowOperation[]::new);
             PartitionWrite part = new PartitionWrite(
@@ -286,16 +285,6 @@ final class PipelineHistory {
                         .thenApply(ConditionalBatchResult.APPLIED::equals)
                 : ranges.write(parts.getFirst()).thenApply(Objects::isNull);
         result.whenComplete((isApplied, failure) -> recordAnswer(operation, isApplied, failure));
-    }
-
-    private static RowOperation createAppend(CellId cell, String element) {
-        byte[] elements = Values.encodeElements(List.of(Values.encodeText(element)));
-        return new RowOperation.Upsert(
-                List.of(Values.encodeInt(cell.row())),
-                false,
-                List.of(),
-                List.of(new ElementUpdate(cell.column(), ElementUpdate.Kind.ADD, null, elements)),
-                0);
     }
 
     /** As a driver does, the client takes the first answer. */

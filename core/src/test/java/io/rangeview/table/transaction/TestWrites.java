@@ -4,6 +4,7 @@ import static io.rangeview.table.apply.TestRange.DEPOT;
 
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
@@ -33,6 +34,12 @@ final class TestWrites {
 
     static PartitionWrite setDepot(int range, WriteTimestamp timestamp, String depot) {
         return createWrite(range, timestamp, TestRange.update(STOP, DEPOT, depot));
+    }
+
+    static RowOperation createAppend(int stop, String element) {
+        byte[] elements = Values.encodeElements(List.of(Values.encodeText(element)));
+        ElementUpdate update = new ElementUpdate(ScriptedRanges.WAYPOINTS, ElementUpdate.Kind.ADD, null, elements);
+        return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), false, List.of(), List.of(update), 0);
     }
 
     /** @param expectedDepot null for none */
