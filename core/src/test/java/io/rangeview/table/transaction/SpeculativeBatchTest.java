@@ -1,0 +1,55 @@
+package io.rangeview.table.transaction;
+
+import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.transaction.TestWrites.STOP;
+import static io.rangeview.table.transaction.TestWrites.isRequest;
+import static io.rangeview.table.transaction.TestWrites.setDepot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.Attempt;
+import io.rangeview.request.IssueTime;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class SpeculativeBatchTest {
+    private static final long CLIENT = 5;
+    private static final long OTHER_CLIENT = 6;
+
+    private final ScriptedRanges ranges = new ScriptedRanges();
+
+    @Test
+    void attemptOfABlockingDriverIsChallengedBehindAnotherClientsUnfinishedBatch() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        WriteTimestamp speculation = issueTimestamp(CLIENT);
+        startBatch(first, "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "later");
+        ranges.deliverAll(isRequest(Prepare.class));
+
+        CompletableFuture<?> result = startBatch(speculation, "first");
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.deliverAll();
+
+        assertThat(List.of(ranges.readValue(0, STOP, DEPOT), ranges.readValue(1, STOP, DEPOT)))
+                .containsOnly("later");
+        assertThat(TransactionAttempt.getCause(result.exceptionNow()))
+                .matches(failure -> RequestException.hasCode(failure, RequestException.Code.UNCONFIRMED_ATTEMPT));
+    }
+
+    private CompletableFuture<?> startBatch(WriteTimestamp timestamp, String depot) {
+        return ranges.startTransaction(setDepot(0, timestamp, depot), setDepot(1, timestamp, depot));
+    }
+
+    private WriteTimestamp issueTimestamp(long client) {
+        ranges.advanceTime(10);
+        long micros = ranges.getNowMicros();
+        return WriteTimestamp.ofDriver(micros, client)
+                .withIssueTime(new IssueTime(micros, IssueTime.MIN_UNCERTAINTY_MICROS))
+                .withAttempt(
+                        new Attempt(client, micros, Attempt.Declaration.BLOCKING, false, Attempt.Confirmation.NONE));
+    }
+}
