@@ -9,6 +9,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.cluster.time.ArrivalSurvey;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
@@ -26,6 +27,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.replica.PartSender;
@@ -246,6 +248,16 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest plannedRequest) {
         return readRouter.readRows(plannedRequest);
+    }
+
+    @Override
+    public boolean supportsViewCuts() {
+        return getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
+    }
+
+    @Override
+    public CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
+        return readRouter.openViewCut(request, keyRanges);
     }
 
     @Override

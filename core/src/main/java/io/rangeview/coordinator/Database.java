@@ -15,6 +15,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.OptionalLong;
@@ -130,6 +131,20 @@ public interface Database {
      * and returns a bounded number of bytes, so the result may be short, even empty, while more rows remain.
      */
     CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /** Returns whether the active feature version allows {@link #openViewCut}. */
+    default boolean supportsViewCuts() {
+        return false;
+    }
+
+    /**
+     * Opens a cut of a view that passes the gate as {@code request} would. The caller must close it.
+     *
+     * @param keyRanges include the keys of all its reads. They are parts of partitions, or adjacent ranges of tokens
+     */
+    default CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
+        throw new UnsupportedOperationException("supportsViewCuts is false");
+    }
 
     /** Runs {@code task} on an event loop after {@code delayNanos}. */
     default void scheduleTask(long delayNanos, Runnable task) {}

@@ -8,8 +8,13 @@ import io.rangeview.runtime.ShardRuntime;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A call that changes nothing. */
-record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResult> future) implements Call.Operation {
+/**
+ * A call that changes nothing.
+ *
+ * @param preferredNodeId the replica to ask first, or 0
+ */
+record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFuture<@Nullable ReadResult> future)
+        implements Call.Operation {
     private static final int WEIGHT_BYTES = 8 << 10;
 
     @Override
@@ -35,12 +40,12 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
 
     @Override
     public long getPreferredNodeId() {
-        return request instanceof RangeRequest.CellRead cellRead ? cellRead.nodeId() : ShardRuntime.NO_NODE;
+        return request instanceof RangeRequest.CellRead cellRead ? cellRead.nodeId() : preferredNodeId;
     }
 
     @Override
     public @Nullable ReadRequest findViewRead() {
-        return request instanceof RangeRequest.ViewRead viewRead ? viewRead.read() : null;
+        return request instanceof RangeRequest.ViewRead || request instanceof RangeRequest.CutSeal ? findRead() : null;
     }
 
     @Override
@@ -90,6 +95,7 @@ record ReadOperation(RangeRequest request, CompletableFuture<@Nullable ReadResul
         return switch (request) {
             case RangeRequest.BaseRead baseRead -> baseRead.read();
             case RangeRequest.ViewRead viewRead -> viewRead.read();
+            case RangeRequest.CutSeal seal -> seal.read();
             case RangeRequest.ReferenceRead referenceRead -> referenceRead.viewRead();
             default -> null;
         };

@@ -10,8 +10,10 @@ import io.rangeview.coordinator.read.BucketMerger;
 import io.rangeview.coordinator.read.BucketReader;
 import io.rangeview.coordinator.read.ReferenceMemory;
 import io.rangeview.coordinator.read.ReferenceResolver;
+import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
+import io.rangeview.request.CutKeys;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -19,6 +21,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -66,13 +70,34 @@ final class ReadRouter {
     }
 
     CompletableFuture<ReadResult> readRows(ReadRequest plannedRequest) {
-        return readWhenSynchronized(plannedRequest, MAX_CLOCK_POLL_COUNT);
+        return readWhenSynchronized(plannedRequest, MAX_CLOCK_POLL_COUNT, this::readFirstRange);
+    }
+
+    /** See {@link Database#openViewCut}. */
+    CompletableFuture<ViewCut> openViewCut(ReadRequest plannedRequest, List<KeyRange> keyRanges) {
+        Table view = metadataService.getMetadata().schema().findTable(plannedRequest.tableId());
+        if (view == null) {
+            return CompletableFuture.failedFuture(RequestException.createStaleSchema(plannedRequest.tableId()));
+        }
+        CutKeys keys = CutKeys.fromPlainKeys(view, keyRanges, layout);
+        ShardCoordinator coordinator = coordinatorsByRange.apply(
+                layout.getRange(RowKeys.getToken(keyRanges.getFirst().start())));
+        Executor executor = TraceRecorder.bindExecutor(
+                coordinator.getEnvironment().runtime().loop());
+        return readWhenSynchronized(
+                plannedRequest,
+                MAX_CLOCK_POLL_COUNT,
+                request -> CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                _ -> new DistributedCut(this, coordinator, view, request, keys).openCut(executor),
+                                executor));
     }
 
     /** The cluster time decides which values have expired. */
-    private CompletableFuture<ReadResult> readWhenSynchronized(ReadRequest plannedRequest, int remainingPollCount) {
+    private <T> CompletableFuture<T> readWhenSynchronized(
+            ReadRequest plannedRequest, int remainingPollCount, Function<ReadRequest, CompletableFuture<T>> reader) {
         if (clock.isSynchronized()) {
-            return readFirstRange(plannedRequest
+            return reader.apply(plannedRequest
                     .withNowSeconds(clock.getCausalSeconds())
                     .withUncertainty(clock.getUncertaintySeconds()));
         }
@@ -82,7 +107,7 @@ final class ReadRouter {
         }
         CompletableFuture<Boolean> delay = new CompletableFuture<>();
         loop.schedule(CLOCK_POLL_NANOS, () -> delay.complete(true));
-        return delay.thenCompose(_ -> readWhenSynchronized(plannedRequest, remainingPollCount - 1));
+        return delay.thenCompose(_ -> readWhenSynchronized(plannedRequest, remainingPollCount - 1, reader));
     }
 
     private CompletableFuture<ReadResult> readFirstRange(ReadRequest request) {
@@ -227,7 +252,14 @@ final class ReadRouter {
     }
 
     CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request) {
-        ReadOperation operation = new ReadOperation(request, new CompletableFuture<>());
+        return request instanceof RangeRequest.ViewRead(ReadRequest read, boolean _)
+                        && read.retention() == SnapshotRetention.CUT
+                ? startRead(read.snapshotIds().getFirst().viewRange(), request, ShardRuntime.NO_NODE)
+                : startRead(range, request, ShardRuntime.NO_NODE);
+    }
+
+    CompletableFuture<@Nullable ReadResult> startRead(int range, RangeRequest request, long preferredNodeId) {
+        ReadOperation operation = new ReadOperation(request, preferredNodeId, new CompletableFuture<>());
         coordinatorsByRange.apply(range).submitRead(range, operation);
         return operation.future();
     }

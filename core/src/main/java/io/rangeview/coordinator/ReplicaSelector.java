@@ -48,7 +48,11 @@ final class ReplicaSelector {
 
     /** Returns the node to ask for cells of {@code range}: this one, or else one of {@code chosenNodeIds}, if it is healthy and no farther. */
     long chooseNode(int range, Set<Long> chosenNodeIds) {
-        List<Long> replicaIds = environment.metadata().get().getReplicas(range);
+        return chooseNode(environment.metadata().get().getReplicas(range), chosenNodeIds);
+    }
+
+    /** As {@link #chooseNode(int, Set)}, among {@code replicaIds}. */
+    long chooseNode(List<Long> replicaIds, Set<Long> chosenNodeIds) {
         long defaultNodeId = findReachableReplica(replicaIds, chooseFirstSlot(replicaIds, ShardRuntime.NO_NODE));
         if (defaultNodeId != environment.runtime().nodeId()) {
             for (long nodeId : replicaIds) {
@@ -71,7 +75,7 @@ final class ReplicaSelector {
         }
         return chooseFirstSlot(
                 getReplicaIds(range, operation),
-                viewRead == null
+                viewRead == null || operation.getPreferredNodeId() != ShardRuntime.NO_NODE
                         ? operation.getPreferredNodeId()
                         : findCachingReplica(range, viewRead, pendingViewReadCount));
     }

@@ -11,6 +11,7 @@ import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.BaseReplica;
@@ -85,10 +86,16 @@ final class RequestHandler {
                         callback,
                         done -> viewReader.readView(
                                 read,
-                                range,
+                                environment
+                                        .metadata()
+                                        .get()
+                                        .getLayout()
+                                        .getRange(RowKeys.getToken(read.keys().start())),
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.CutSeal(ReadRequest read, List<Long> cursors) ->
+                admitRead(callback, done -> viewReader.sealCut(read, cursors, deadlineNanos, done));
             case RangeRequest.ChangeRead(ChangeRequest read) ->
                 admitRead(
                         callback,

@@ -9,6 +9,7 @@ import io.rangeview.metrics.PartitionSampler;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,9 @@ final class RequestSampler {
             writes.addSample(findPartition(write.write()));
         } else if (request instanceof RangeRequest.BaseRead baseRead && tableReads.countAccess()) {
             tableReads.addSample(findPartition(baseRead.read().keys()));
-        } else if (request instanceof RangeRequest.ViewRead viewRead && viewReads.countAccess()) {
+        } else if (request instanceof RangeRequest.ViewRead viewRead
+                && viewRead.read().retention() != SnapshotRetention.CUT_START
+                && viewReads.countAccess()) {
             viewReads.addSample(findPartition(viewRead.read().keys()));
         }
     }

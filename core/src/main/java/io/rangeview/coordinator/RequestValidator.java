@@ -7,6 +7,7 @@ import io.rangeview.request.BatchRank;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.request.transaction.TransactionRequest;
@@ -16,6 +17,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.command.RestoredRows;
 import io.rangeview.table.row.RowMutation;
+import java.util.List;
 
 /**
  * Checks a request from another node against the schema. The query layer checks a client's input, so a failure here means
@@ -33,7 +35,11 @@ final class RequestValidator {
         switch (request) {
             case RangeRequest.Write write -> validateWrite(write, range, layout, schema);
             case RangeRequest.BaseRead(ReadRequest read) -> validateRead(read, range, layout);
-            case RangeRequest.ViewRead viewRead -> validateRead(viewRead.read(), range, layout);
+            case RangeRequest.ViewRead viewRead -> validateViewRead(viewRead.read(), range, layout);
+            case RangeRequest.CutSeal(ReadRequest read, List<Long> cursors) ->
+                require(
+                        read.snapshotIds().size() == 1 && cursors.size() == layout.rangeCount(),
+                        "it lacks its snapshot or a cursor");
             case RangeRequest.ChangeRead(ChangeRequest read) ->
                 require(
                         read.valueColumnIds().size() <= MAX_COLUMN_ID
@@ -43,6 +49,13 @@ final class RequestValidator {
             case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
             case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _ -> {}
         }
+    }
+
+    private static void validateViewRead(ReadRequest read, int range, RangeLayout layout) {
+        boolean readsCut = read.retention() == SnapshotRetention.CUT;
+        require(!readsCut || !read.snapshotIds().isEmpty(), "it lacks the snapshot of its cut");
+        validateRead(
+                read, readsCut ? layout.getRange(RowKeys.getToken(read.keys().start())) : range, layout);
     }
 
     private static void validateRead(ReadRequest read, int range, RangeLayout layout) {

@@ -44,6 +44,8 @@ public enum MemoryUse {
     WAITING_VIEW_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 1, 15),
     /** Large results, from the request for them until they have arrived from another node. */
     REMOTE_REPLIES(Group.READS, Scope.NODE, Reaction.WAIT, 0, 45),
+    /** The live rows that bring the snapshots of a cut to its cursors. */
+    CUT_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 30),
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
     /** Large rows while functions are applied to them. */
     DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),

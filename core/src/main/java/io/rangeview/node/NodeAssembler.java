@@ -26,6 +26,7 @@ import io.rangeview.peercopy.ViewRangeHandler;
 import io.rangeview.peercopy.ViewRangeSizes;
 import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.request.CutPosition;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -33,6 +34,7 @@ import io.rangeview.request.transaction.TransactionRequest;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.StoredSchemas;
@@ -44,9 +46,13 @@ import io.rangeview.view.gate.ViewReplicaControl;
 import io.rangeview.view.source.OversizedChunkPermits;
 import io.rangeview.view.subscriber.ViewRangeId;
 import io.rangeview.view.subscriber.ViewStorage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +132,25 @@ final class NodeAssembler implements ViewReplicaControl {
         Shard owner = shards.get(viewRange % shards.size());
         var id = new ViewRangeId(viewId, viewRange);
         owner.getLoop().execute(() -> owner.getRestoreShard().replaceViewRange(id, cause));
+    }
+
+    @Override
+    public CutPosition loadCutPosition(StoreReader snapshot, int viewId, int viewRange, BitSet viewRanges) {
+        return sharedState.viewStorage().loadCutPosition(snapshot, viewId, viewRange, viewRanges);
+    }
+
+    @Override
+    public void awaitCutPosition(int viewId, CutPosition position, long deadlineNanos, Consumer<Boolean> callback) {
+        AtomicInteger pendingCount = new AtomicInteger(shards.size());
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        Consumer<Boolean> shardCallback = isReached -> {
+            hasFailed.compareAndSet(false, !isReached);
+            if (pendingCount.decrementAndGet() == 0) {
+                callback.accept(!hasFailed.get());
+            }
+        };
+        shards.forEach(shard -> shard.getLoop()
+                .execute(() -> shard.getViews().awaitCutPosition(viewId, position, deadlineNanos, shardCallback)));
     }
 
     private DiskUsage measureDiskUsage() {

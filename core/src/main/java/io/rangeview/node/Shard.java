@@ -169,6 +169,7 @@ final class Shard {
                 new SourceEnvironment(
                         runtime, maintenanceBudget, shared.faults(), shared.counters(), shared.chunkPermits()),
                 transport,
+                () -> getMetadata().features().activeVersion(),
                 metadata.getLayout().rangeCount(),
                 shared.memory(),
                 this::findReplica);
@@ -199,6 +200,7 @@ final class Shard {
                 environment.viewStore(),
                 gate,
                 shared.viewControl(),
+                shared.memory().getAccount(MemoryUse.CUT_ROWS),
                 connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
         var recoveryGate = new RecoveryGate(

@@ -17,7 +17,16 @@ public enum SnapshotRetention {
      * The first read of a later page, whose keys start at the page boundary. It gets a new snapshot if no row has crossed that since
      * the snapshot that it names. Otherwise it continues in that one, while that is within {@code max_staleness}.
      */
-    PAGE_START;
+    PAGE_START,
+
+    /**
+     * Opens one node's snapshot of a cut, whose {@link CutKeys} are the read's subranges. The result has a {@link CutPosition} in place of
+     * rows. It needs feature version 7.
+     */
+    CUT_START,
+
+    /** Reads the snapshot of a cut. The request goes to the view range of that snapshot's id, which may differ from that of its keys. */
+    CUT;
 
     public boolean startsPage() {
         return this == PAGE_START;
@@ -28,7 +37,7 @@ public enum SnapshotRetention {
     }
 
     public boolean isUnconditional() {
-        return this == ALWAYS || startsPage() || endsPage();
+        return this == ALWAYS || this == CUT_START || this == CUT || startsPage() || endsPage();
     }
 
     /** Returns the retention of a read that continues in the snapshots of a result with this one. */

@@ -110,6 +110,12 @@ final class AppliedRange {
         }
     }
 
+    SnapshotId retainViewSnapshot(int viewId) {
+        SnapshotId id = new SnapshotId(1, 0, nextSnapshotNumber++, 0, 0);
+        snapshotsById.put(id, computeView(state.getSchema().findView(viewId)));
+        return id;
+    }
+
     void releaseSnapshot(SnapshotId snapshotId) {
         snapshotsById.remove(snapshotId);
     }

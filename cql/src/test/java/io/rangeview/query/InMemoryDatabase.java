@@ -15,14 +15,17 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.ViewCut;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
+import io.rangeview.request.CutKeys;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
@@ -30,6 +33,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewBuckets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,6 +92,7 @@ final class InMemoryDatabase implements Database {
     List<Role> leasedRoles;
 
     boolean canConfirmRoles = true;
+    boolean supportsViewCuts = true;
     boolean isClockSynchronized = true;
     long timeUncertaintyMicros;
 
@@ -280,6 +285,36 @@ final class InMemoryDatabase implements Database {
         assertThat(request.rowLimit()).isPositive();
         reads.add(request);
         return submitRequest(request, () -> readRows(request));
+    }
+
+    @Override
+    public boolean supportsViewCuts() {
+        return supportsViewCuts;
+    }
+
+    @Override
+    public CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
+        return submitRequest(keyRanges, () -> {
+            Table view = getTable(request.tableId());
+            CutKeys keys = CutKeys.fromPlainKeys(view, keyRanges, localMetadata.getLayout());
+            List<SnapshotId> ids = List.of(range.retainViewSnapshot(view.id()));
+            return new ViewCut() {
+                @Override
+                public CompletableFuture<ReadResult> read(ReadRequest read) {
+                    assertThat(ViewBuckets.findBuckets(view) != null
+                                    || keys.containsKey(read.keys().start()))
+                            .isTrue();
+                    return InMemoryDatabase.this
+                            .read(read.withSnapshots(SnapshotRetention.CUT, ids))
+                            .thenApply(result -> result.withSnapshotIds(List.of()));
+                }
+
+                @Override
+                public void close() {
+                    releaseSnapshots(ids);
+                }
+            };
+        });
     }
 
     @Override

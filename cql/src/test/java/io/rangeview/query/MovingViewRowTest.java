@@ -68,6 +68,7 @@ final class MovingViewRowTest {
 
     @Test
     void repeatsAReadAheadWhoseSnapshotMayHaveExpired() {
+        database.supportsViewCuts = false;
         String query = "SELECT id FROM by_eta WHERE depot IN (0, 1, 2)";
         List<Object> expectedIds = fixture.selectValues(query);
         int readCount = database.reads.size();

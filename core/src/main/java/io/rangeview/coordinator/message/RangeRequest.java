@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.CutPosition;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.SnapshotId;
@@ -23,6 +24,7 @@ public sealed interface RangeRequest extends Encodable {
     int CURRENT_ROW_READ_TAG = 11;
     int SNAPSHOT_RELEASE_TAG = 12;
     int CHANGE_READ_TAG = 16;
+    int CUT_SEAL_TAG = 17;
 
     /**
      * A write for the leader.
@@ -59,6 +61,15 @@ public sealed interface RangeRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(VIEW_READ_TAG));
             writer.writeBoolean(isRecentProofRequired);
+        }
+    }
+
+    /** Advances the snapshot of a cut that {@code read} names to {@code cursors}, which are by base range. It needs feature version 7. */
+    record CutSeal(ReadRequest read, List<Long> cursors) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            read.writeTo(writer.writeByte(CUT_SEAL_TAG));
+            CutPosition.writeCursors(cursors, writer);
         }
     }
 
@@ -123,6 +134,7 @@ public sealed interface RangeRequest extends Encodable {
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
             case CHANGE_READ_TAG -> new ChangeRead(ChangeRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
+            case CUT_SEAL_TAG -> new CutSeal(ReadRequest.readFrom(reader), reader.readList(ByteReader::readVarLong));
             case SNAPSHOT_RELEASE_TAG -> new SnapshotRelease(SnapshotId.readFrom(reader));
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
             case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());

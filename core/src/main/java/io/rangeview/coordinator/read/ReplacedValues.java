@@ -98,7 +98,11 @@ public final class ReplacedValues {
 
     private static boolean needsSnapshots(Schema schema, Table view) {
         ViewDefinition definition = requireNonNull(view.view());
-        return definition.referencesLargeCells()
-                && ViewFunction.hasMutableClustering(requireNonNull(schema.findTable(definition.baseTableId())), view);
+        if (!definition.referencesLargeCells()) {
+            return false;
+        }
+        Table baseTable = requireNonNull(schema.findTable(definition.baseTableId()));
+        return ViewFunction.hasMutableClustering(baseTable, view)
+                || ViewFunction.hasMutablePartitionKey(baseTable, view);
     }
 }

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * out otherwise. So the result may be short or empty and still have remaining keys.
  *
  * <p>The other reads of a retained snapshot cannot find such a row at its new key. So with one, a row that leaves the result but not
- * its partition fails the read.
+ * its partition fails the read. In a cut, any row with a new key does.
  */
 public final class ReferencingResult {
     private static final String KEY_CHANGE_MESSAGE =
@@ -57,6 +58,9 @@ public final class ReferencingResult {
 
     /** Returns the view read whose keys the current version of {@code row} is tested against. */
     public ReadRequest createCurrentRowRead(ReferencingRow row) {
+        if (request.retention() == SnapshotRetention.CUT) {
+            return request.withKeys(RowKeys.getTokenKeyRange(request.tableId(), Long.MIN_VALUE, Long.MAX_VALUE));
+        }
         long token = RowKeys.getToken(row.getKey());
         return result.snapshotIds().isEmpty()
                 ? request
@@ -84,6 +88,9 @@ public final class ReferencingResult {
                     keyChanges.add(new ReadResult.KeyChange(row.getKey(), projectedRow.key()));
                 }
             }
+        }
+        if (request.retention() == SnapshotRetention.CUT && !keyChanges.isEmpty()) {
+            throw createKeyChangeFailure();
         }
         if (!result.snapshotIds().isEmpty()) {
             checkRowsAreCovered(projectedRows, remainingKeys);

@@ -73,7 +73,16 @@ public final class ViewFunction {
 
     /** Returns whether an update can move a row of {@code view} within its partition. */
     public static boolean hasMutableClustering(Table baseTable, Table view) {
-        return view.clusteringKey().stream()
+        return hasMutableColumn(baseTable, view.clusteringKey());
+    }
+
+    /** Returns whether an update can move a row of {@code view} to another partition. */
+    public static boolean hasMutablePartitionKey(Table baseTable, Table view) {
+        return hasMutableColumn(baseTable, view.partitionKey());
+    }
+
+    private static boolean hasMutableColumn(Table baseTable, List<Column> viewColumns) {
+        return viewColumns.stream()
                 .anyMatch(column ->
                         !requireNonNull(baseTable.findColumn(column.id())).isPrimaryKey());
     }

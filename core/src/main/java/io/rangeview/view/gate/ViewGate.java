@@ -2,6 +2,7 @@ package io.rangeview.view.gate;
 
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.RangeLayout;
+import io.rangeview.view.paging.FrameRecorders;
 import io.rangeview.view.paging.MoveHistory;
 import io.rangeview.view.paging.ReclaimableSnapshots;
 import io.rangeview.view.segment.FeedGenerations;
@@ -39,6 +40,7 @@ public final class ViewGate {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final MoveHistory moveHistory = new MoveHistory();
+    private final FrameRecorders frameRecorders = new FrameRecorders();
     private final ReclaimableSnapshots reclaimableSnapshots = new ReclaimableSnapshots();
 
     private record ViewShard(int viewId, int shardIndex) {}
@@ -91,6 +93,10 @@ public final class ViewGate {
 
     ReclaimableSnapshots getReclaimableSnapshots() {
         return reclaimableSnapshots;
+    }
+
+    public FrameRecorders getFrameRecorders() {
+        return frameRecorders;
     }
 
     public MoveHistory getMoveHistory() {

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.request.CutPosition;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
@@ -21,6 +23,7 @@ import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * the request names                  snapshot
  * no snapshot                        a new one, through the gate ({@link GatedRead})
  * that of its page's earlier reads   that one
+ * one of a cut                       that one ({@link CutReader})
  * that of the previous page          a new one unless a row may have crossed the {@link PageBoundary}, otherwise that one
  * </pre>
  */
@@ -67,13 +71,14 @@ public final class ViewReader {
             Store store,
             ViewGate gate,
             ViewReplicaControl control,
+            MemoryAccount cutMemory,
             BooleanSupplier isIsolated) {
         this.runtime = runtime;
         this.shardMetadata = shardMetadata;
         this.gate = gate;
         this.retainedSnapshots = new RetainedSnapshots(runtime, gate.getReclaimableSnapshots());
-        this.snapshotReader =
-                new ViewSnapshotReader(runtime, metadataService, readThrottle, store, gate, control, retainedSnapshots);
+        this.snapshotReader = new ViewSnapshotReader(
+                runtime, metadataService, readThrottle, store, gate, control, retainedSnapshots, cutMemory);
         this.environment = new GatedRead.Environment(
                 runtime, gate, new ProofWaitQueue(runtime, gate), snapshotReader, control, isIsolated);
     }
@@ -113,6 +118,48 @@ public final class ViewReader {
         } else {
             continuePage(read);
         }
+    }
+
+    /** Advances the snapshot of a cut that {@code request} names to {@code cursors}, none of which is below its own. */
+    public void sealCut(ReadRequest request, List<Long> cursors, long deadlineNanos, Consumer<Reply> callback) {
+        SnapshotId id = request.snapshotIds().getFirst();
+        ViewSnapshot snapshot = retainedSnapshots.renewSnapshot(id);
+        if (snapshot == null || !(snapshot.getReader() instanceof CutReader reader)) {
+            callback.accept(createSealFailure("has lost its snapshot, or is unreachable"));
+            return;
+        }
+        BitSet viewRanges = reader.getPosition().viewRanges();
+        Supplier<Reply> sealer = () -> {
+            boolean isSealed = viewRanges.stream()
+                            .noneMatch(range ->
+                                    gate.hasBuildStartedSince(request.tableId(), range, snapshot.getCloseCount()))
+                    && reader.finishSeal(
+                            runtime.clusterClock().isSynchronized()
+                                    ? runtime.clusterClock().getCausalSeconds()
+                                    : 0);
+            return isSealed ? Reply.DONE : createSealFailure("is catching up, or lags too far behind the others");
+        };
+        retainedSnapshots.extendIdleTimeout(id);
+        reader.startSeal(cursors);
+        environment
+                .control()
+                .awaitCutPosition(
+                        request.tableId(),
+                        new CutPosition(viewRanges, cursors),
+                        deadlineNanos,
+                        isReached -> runtime.loop().execute(() -> {
+                            if (isReached) {
+                                runtime.foregroundWorkers().submit(sealer, callback);
+                            } else {
+                                callback.accept(createSealFailure("lags too far behind the others"));
+                            }
+                        }));
+    }
+
+    private static Reply createSealFailure(String cause) {
+        return new Reply.Failure(new RequestException(
+                RequestException.Kind.UNAVAILABLE,
+                "The replica of one of the selected view partitions " + cause + "; retry the read"));
     }
 
     private void readNewSnapshot(ViewRead read, ReadRequest request, Consumer<Reply> callback) {

@@ -2,13 +2,18 @@ package io.rangeview.view.gate;
 
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.request.CutKeys;
+import io.rangeview.request.CutPosition;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.storage.Store;
@@ -17,9 +22,12 @@ import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
 import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.table.row.UnprovenExpiryException;
+import io.rangeview.view.paging.FrameRecorder;
+import io.rangeview.view.paging.FrameRecorders;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import io.rangeview.view.segment.ViewGenerations;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +49,7 @@ final class ViewSnapshotReader {
     private final ViewGate gate;
     private final ViewReplicaControl control;
     private final RetainedSnapshots retainedSnapshots;
+    private final MemoryAccount cutMemory;
     private final Map<Integer, Long> unprovenExpiryNanosByViewId = new ConcurrentHashMap<>();
 
     /**
@@ -67,7 +76,8 @@ final class ViewSnapshotReader {
             Store store,
             ViewGate gate,
             ViewReplicaControl control,
-            RetainedSnapshots retainedSnapshots) {
+            RetainedSnapshots retainedSnapshots,
+            MemoryAccount cutMemory) {
         this.runtime = runtime;
         this.metadataService = metadataService;
         this.localSite = new LocalSite(runtime.nodeId(), metadataService::getMetadata);
@@ -76,6 +86,7 @@ final class ViewSnapshotReader {
         this.gate = gate;
         this.control = control;
         this.retainedSnapshots = retainedSnapshots;
+        this.cutMemory = cutMemory;
     }
 
     /** The worker checks {@code requirement} again as it opens the snapshot. */
@@ -84,7 +95,9 @@ final class ViewSnapshotReader {
                 requirement.request(),
                 requirement.viewRange(),
                 deadlineNanos,
-                read -> openAndReadSnapshot(requirement, read),
+                read -> requirement.request().retention() == SnapshotRetention.CUT_START
+                        ? openCut(requirement)
+                        : openAndReadSnapshot(requirement, read),
                 callback);
     }
 
@@ -184,7 +197,7 @@ final class ViewSnapshotReader {
                     if (request.requiresRetention(result)) {
                         retainedSnapshot = new ViewSnapshot(
                                 snapshot,
-                                getRetainedKeys(request, requirement.viewRange()),
+                                List.of(getRetainedKeys(request, requirement.viewRange())),
                                 createPageReader(generations, request),
                                 status.oldestProof(),
                                 closeCount);
@@ -198,6 +211,67 @@ final class ViewSnapshotReader {
             } finally {
                 if (retainedSnapshot == null) {
                     snapshot.close();
+                }
+            }
+        }
+    }
+
+    /** As {@link #openAndReadSnapshot}, for all view ranges of a cut that pass the gate and have the cursors of the requirement's. */
+    private WorkerResult openCut(ProofRequirement requirement) {
+        int viewId = requirement.request().tableId();
+        RangeLayout layout = metadataService.getMetadata().getLayout();
+        CutKeys keys = new CutKeys(requirement.request().subranges());
+        BitSet requestedRanges = keys.computeViewRanges(layout);
+        while (true) {
+            long closeCount = gate.getCloseCount();
+            GateStatus status = gate.getStatus(viewId, requirement.viewRange());
+            if (!requirement.isSatisfiedBy(status)) {
+                return new WorkerResult(requirement.createRefusal(status));
+            }
+            BitSet openRanges = new BitSet();
+            for (int range : requestedRanges.stream().toArray()) {
+                GateStatus rangeStatus = gate.getStatus(viewId, range);
+                if (requirement.isSatisfiedBy(rangeStatus)) {
+                    openRanges.set(range);
+                    status = status.combine(rangeStatus);
+                }
+            }
+            ViewGenerations generations = gate.getGenerations(viewId);
+            FrameRecorders recorders = gate.getFrameRecorders();
+            FrameRecorder recorder = new FrameRecorder(viewId, keys, cutMemory);
+            StoreSnapshot snapshot = null;
+            ViewSnapshot retainedSnapshot = null;
+            try {
+                recorders.addRecorder(recorder);
+                snapshot = shouldUseCache(requirement) ? store.openCachingSnapshot() : store.openSnapshot();
+                if (gate.getCloseCount() == closeCount) {
+                    CutPosition position =
+                            control.loadCutPosition(snapshot, viewId, requirement.viewRange(), openRanges);
+                    if (!position.viewRanges().get(requirement.viewRange())) {
+                        return new WorkerResult(Reply.createUnavailable("its replica has no stored position"));
+                    }
+                    ReadRequest request = advanceToCurrentSecond(requirement.request())
+                            .withProvenSeconds(requirement.computeProvenSeconds(status));
+                    CutReader reader = new CutReader(recorders, recorder, generations, position, request);
+                    if (position.viewRanges().equals(requestedRanges)) {
+                        reader.sealUnchanged();
+                    }
+                    retainedSnapshot = new ViewSnapshot(
+                            snapshot,
+                            keys.listKeysIn(position.viewRanges(), layout),
+                            reader,
+                            status.oldestProof(),
+                            closeCount);
+                    ReadResult result = new ReadResult(0, position.toBytes(), null, List.of());
+                    return new WorkerResult(new Outcome(new Reply.Success(result)), retainedSnapshot);
+                }
+            } finally {
+                if (retainedSnapshot == null) {
+                    recorders.removeRecorder(recorder);
+                    recorder.close();
+                    if (snapshot != null) {
+                        snapshot.close();
+                    }
                 }
             }
         }

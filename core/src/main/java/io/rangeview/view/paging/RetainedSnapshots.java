@@ -120,6 +120,14 @@ public final class RetainedSnapshots {
         return retained.snapshot;
     }
 
+    /** Keeps a snapshot of a cut for as long as a scan may take, because that may read other nodes first. */
+    public void extendIdleTimeout(SnapshotId id) {
+        RetainedSnapshot retained = snapshotsById.get(id);
+        if (retained != null) {
+            retained.idleTimeoutNanos = MAX_PAGING_TIMEOUT_NANOS;
+        }
+    }
+
     /**
      * Keeps a retained snapshot for a later page. {@code isRequired} protects it from those that may never be used.
      *

@@ -11,16 +11,20 @@ import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.view.stream.ProbeStamp;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store snapshot of one view range that has passed the gate, or of base rows, that serves several reads. The monitor
- * prevents closing or narrowing it during a read, so only workers may call the synchronized methods.
+ * A store snapshot of one view range that has passed the gate, or of base rows, that serves several reads. The lock
+ * prevents closing or narrowing it during a read, so only workers may do any of the three.
  */
 public final class ViewSnapshot {
     private final StoreSnapshot snapshot;
     private final PageReader reader;
-    private final KeyRange keys;
+    private final List<KeyRange> keyRanges;
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final @Nullable ProbeStamp proof;
     private final long closeCount;
     private boolean isNarrowed;
@@ -31,24 +35,32 @@ public final class ViewSnapshot {
     public interface PageReader {
         @Nullable
         ReadResult readRows(StoreReader snapshot, boolean isNarrowed, ReadRequest request, ReadThrottle.Read read);
+
+        /** Releases what the reader holds besides the snapshot. */
+        default void close() {}
     }
 
     /** Takes over {@code snapshot}. {@code keys} include those of all later reads. */
     public ViewSnapshot(StoreSnapshot snapshot, KeyRange keys, PageReader reader) {
-        this(snapshot, keys, reader, null, 0);
+        this(snapshot, List.of(keys), reader, null, 0);
     }
 
     /**
+     * @param keyRanges ascending and disjoint. The keys of each later read are within one of them
      * @param proof the oldest proof of the view range when the snapshot was opened
      * @param closeCount the {@link ViewGate#getCloseCount} at that time
      */
     public ViewSnapshot(
-            StoreSnapshot snapshot, KeyRange keys, PageReader reader, @Nullable ProbeStamp proof, long closeCount) {
+            StoreSnapshot snapshot,
+            List<KeyRange> keyRanges,
+            PageReader reader,
+            @Nullable ProbeStamp proof,
+            long closeCount) {
         this.proof = proof;
         this.closeCount = closeCount;
         this.snapshot = snapshot;
         this.reader = reader;
-        this.keys = keys;
+        this.keyRanges = keyRanges;
     }
 
     /** Returns the keys that the reads after {@code request} can need: {@code rangeKeys} for a scan, and otherwise its partition. */
@@ -58,10 +70,20 @@ public final class ViewSnapshot {
     }
 
     /** Returns the result of {@code request}, or null if the snapshot is closed or does not cover its keys. */
-    public synchronized @Nullable ReadResult readRows(ReadRequest request, ReadThrottle.Read read) {
+    public @Nullable ReadResult readRows(ReadRequest request, ReadThrottle.Read read) {
         KeyRange readKeys = request.keys();
-        boolean isReadable = !isClosed && keys.intersect(readKeys).equals(readKeys);
-        return isReadable ? reader.readRows(snapshot, isNarrowed, request, read) : null;
+        boolean isCovered =
+                keyRanges.stream().anyMatch(keys -> keys.intersect(readKeys).equals(readKeys));
+        lock.readLock().lock();
+        try {
+            return isCovered && !isClosed ? reader.readRows(snapshot, isNarrowed, request, read) : null;
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    public PageReader getReader() {
+        return reader;
     }
 
     /** Returns null for base rows. Never blocks. */
@@ -84,17 +106,21 @@ public final class ViewSnapshot {
     }
 
     /** Without {@code maySpill}, closes the snapshot if the store has no memory for it. Returns whether it is open. */
-    synchronized boolean narrowToRange(boolean maySpill) {
-        if (!isClosed && !tryNarrowInMemory() && !(maySpill && snapshot.trySpillRanges(getRangesByFamily()))) {
-            close();
-        }
-        return !isClosed;
+    boolean narrowToRange(boolean maySpill) {
+        return callExclusively(() -> {
+            if (!isClosed && !tryNarrowInMemory() && !(maySpill && snapshot.trySpillRanges(getRangesByFamily()))) {
+                close();
+            }
+            return !isClosed;
+        });
     }
 
     /** Returns false if the snapshot is closed, or if the store has no memory for it. Then it stays open. */
-    synchronized boolean tryNarrowInMemory() {
-        isNarrowed = true;
-        return !isClosed && snapshot.tryRetainRanges(getRangesByFamily());
+    boolean tryNarrowInMemory() {
+        return callExclusively(() -> {
+            isNarrowed = true;
+            return !isClosed && snapshot.tryRetainRanges(getRangesByFamily());
+        });
     }
 
     /** Never blocks. */
@@ -103,13 +129,26 @@ public final class ViewSnapshot {
     }
 
     private Map<Family, List<KeyRange>> getRangesByFamily() {
-        return Map.of(Family.ROWS, List.of(keys), Family.LARGE_CELLS, List.of(keys));
+        return Map.of(Family.ROWS, keyRanges, Family.LARGE_CELLS, keyRanges);
     }
 
-    synchronized void close() {
-        if (!isClosed) {
-            isClosed = true;
-            snapshot.close();
+    void close() {
+        callExclusively(() -> {
+            if (!isClosed) {
+                isClosed = true;
+                snapshot.close();
+                reader.close();
+            }
+            return true;
+        });
+    }
+
+    private boolean callExclusively(BooleanSupplier action) {
+        lock.writeLock().lock();
+        try {
+            return action.getAsBoolean();
+        } finally {
+            lock.writeLock().unlock();
         }
     }
 }

@@ -44,7 +44,7 @@ final class FeedIndex {
         }
         for (Interest interest : interestsByRange[delta.viewRange()]) {
             for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, NO_FEEDS)) {
-                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta.mutation(), writeTimeMicros)) {
+                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta, writeTimeMicros)) {
                     dueFeeds.add(feed);
                 }
             }

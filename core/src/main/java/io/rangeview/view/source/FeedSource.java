@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class FeedSource implements ReplicaObserver {
 
     private final ShardRuntime runtime;
     private final Transport transport;
+    private final IntSupplier featureVersionSupplier;
     private final IntFunction<@Nullable BaseReplica> replicaFinder;
     private final Map<Long, OutgoingStream> streamsById = new LinkedHashMap<>();
     private final Int2ObjectHashMap<RangeSource> sourcesByRange = IntMaps.createMap();
@@ -55,11 +57,13 @@ public final class FeedSource implements ReplicaObserver {
     public FeedSource(
             SourceEnvironment environment,
             Transport transport,
+            IntSupplier featureVersionSupplier,
             int rangeCount,
             MemoryAccounts memory,
             IntFunction<@Nullable BaseReplica> replicaFinder) {
         this.runtime = environment.runtime();
         this.transport = transport;
+        this.featureVersionSupplier = featureVersionSupplier;
         this.replicaFinder = replicaFinder;
         this.feedIndex = new FeedIndex(rangeCount);
         int shardIndex = runtime.shardIndex();
@@ -197,7 +201,8 @@ public final class FeedSource implements ReplicaObserver {
             stream.getSender().sendNow(new StreamEvent.Rejection(start.feedNumber(), RejectionCause.UNAVAILABLE));
             return;
         }
-        OutgoingFeed feed = new OutgoingFeed(runtime.clock(), stream.getSender(), replica, join, start);
+        OutgoingFeed feed =
+                new OutgoingFeed(runtime.clock(), featureVersionSupplier, stream.getSender(), replica, join, start);
         stream.addFeed(feed);
         getOrCreateSource(replica, replica.getAppliedIndex()).addFeed(feed);
     }

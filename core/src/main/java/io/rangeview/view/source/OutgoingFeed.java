@@ -1,6 +1,8 @@
 package io.rangeview.view.source;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.Clock;
+import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * One feed at its source. It moves through the {@link Stage}s in order, may skip any, and never returns to an earlier one: a live
@@ -26,6 +29,7 @@ final class OutgoingFeed {
     private static final long EMPTY_COPY_FRAME_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Clock clock;
+    private final IntSupplier featureVersionSupplier;
     private final StreamSender sender;
     private final BaseReplica replica;
     private final int number;
@@ -36,6 +40,7 @@ final class OutgoingFeed {
     private FeedPosition position;
     private long subscriberCursor;
     private List<RowMutation> unsentDeltas = List.of();
+    private List<Long> unsentLogIndexes = List.of();
     private long unsentWriteTimeMicros;
     private int unacknowledgedFrameCount;
     private long lastPacedFrameNanos;
@@ -57,11 +62,13 @@ final class OutgoingFeed {
 
     OutgoingFeed(
             Clock clock,
+            IntSupplier featureVersionSupplier,
             StreamSender sender,
             BaseReplica replica,
             StreamRequest.Join join,
             StreamRequest.FeedStart start) {
         this.clock = clock;
+        this.featureVersionSupplier = featureVersionSupplier;
         this.sender = sender;
         this.replica = replica;
         this.number = start.feedNumber();
@@ -153,20 +160,29 @@ final class OutgoingFeed {
     }
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */
-    boolean addDelta(RowMutation mutation, long writeTimeMicros) {
+    boolean addDelta(ViewDelta delta, long writeTimeMicros) {
         boolean isFirst = unsentDeltas.isEmpty();
         if (isFirst) {
             unsentDeltas = new ArrayList<>(2);
+            unsentLogIndexes = new ArrayList<>(2);
             unsentWriteTimeMicros = writeTimeMicros;
         }
-        unsentDeltas.add(mutation);
+        unsentDeltas.add(delta.mutation());
+        unsentLogIndexes.add(delta.index());
         return isFirst;
     }
 
     /** Sends the added deltas, which are all up to {@code newPosition}. */
     void sendLiveFrame(FeedPosition newPosition) {
         sender.sendDeferrable(new StreamEvent.Frame(
-                number, FrameKind.LIVE, subscriberCursor, newPosition, unsentWriteTimeMicros, unsentDeltas));
+                number,
+                FrameKind.LIVE,
+                subscriberCursor,
+                newPosition,
+                unsentWriteTimeMicros,
+                unsentDeltas,
+                featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY ? unsentLogIndexes : List.of()));
+        unsentLogIndexes = List.of();
         unsentDeltas = List.of();
         recordSentPosition(newPosition);
     }

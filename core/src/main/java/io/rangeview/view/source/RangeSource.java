@@ -184,7 +184,7 @@ final class RangeSource {
                 boolean isSubscribed = delta.viewId() == feed.getViewId()
                         && feed.getViewRanges().get(delta.viewRange());
                 if (isSubscribed && delta.index() > cursor && delta.index() <= released.cursor()) {
-                    hasDeltas |= feed.addDelta(delta.mutation(), batch.writeTimeMicros());
+                    hasDeltas |= feed.addDelta(delta, batch.writeTimeMicros());
                 }
             }
             if (hasDeltas) {

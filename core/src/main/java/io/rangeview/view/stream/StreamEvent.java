@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.table.row.RowMutation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -20,6 +21,7 @@ public sealed interface StreamEvent extends Encodable {
     int CURSORS_TAG = 4;
     int PROOF_TAG = 5;
     int START_TAG = 6;
+    int INDEXED_FRAME_TAG = 7;
 
     /** The estimated memory of an event or mutation, without its keys and values. */
     int OVERHEAD_BYTES = 96;
@@ -33,6 +35,7 @@ public sealed interface StreamEvent extends Encodable {
      * Moves a feed's segments from {@code fromCursor} to {@code position}.
      *
      * @param writeTimeMicros for a live frame, the cluster time of the first write of its oldest batch; otherwise 0. It only measures lag
+     * @param logIndexes for a live frame of feature version 7, the log index of each mutation; otherwise empty
      */
     record Frame(
             int feedNumber,
@@ -40,9 +43,20 @@ public sealed interface StreamEvent extends Encodable {
             long fromCursor,
             FeedPosition position,
             long writeTimeMicros,
-            List<RowMutation> mutations)
+            List<RowMutation> mutations,
+            List<Long> logIndexes)
             implements StreamEvent {
         private static final FrameKind[] KINDS = FrameKind.values();
+
+        public Frame(
+                int feedNumber,
+                FrameKind kind,
+                long fromCursor,
+                FeedPosition position,
+                long writeTimeMicros,
+                List<RowMutation> mutations) {
+            this(feedNumber, kind, fromCursor, position, writeTimeMicros, mutations, List.of());
+        }
 
         /** Returns the size of the keys and values. */
         public long countRowBytes() {
@@ -64,11 +78,28 @@ public sealed interface StreamEvent extends Encodable {
                 // Doubling would take three times the size of a large row. The margin is for the headers of its cells.
                 writer.ensureCapacity(Math.toIntExact(getByteCount() * 65 / 64));
             }
-            position.writeTo(writer.writeByte(FRAME_TAG)
+            position.writeTo(writer.writeByte(logIndexes.isEmpty() ? FRAME_TAG : INDEXED_FRAME_TAG)
                     .writeVarLong(feedNumber)
                     .writeEnum(kind)
                     .writeVarLong(fromCursor));
             writer.writeLong(writeTimeMicros).writeList(mutations, RowMutation::writeToFeed);
+            for (int index = 0; index < logIndexes.size(); index++) {
+                writer.writeVarLong(position.cursor() - logIndexes.get(index));
+            }
+        }
+
+        private static Frame decodeFrame(ByteReader reader, boolean hasLogIndexes) {
+            int feedNumber = reader.readVarInt();
+            FrameKind kind = reader.readEnum(KINDS);
+            long fromCursor = reader.readVarLong();
+            FeedPosition position = FeedPosition.readFrom(reader);
+            long writeTimeMicros = reader.readLong();
+            List<RowMutation> mutations = reader.readList(RowMutation::readFromFeed);
+            List<Long> logIndexes = hasLogIndexes ? new ArrayList<>(mutations.size()) : List.of();
+            while (hasLogIndexes && logIndexes.size() < mutations.size()) {
+                logIndexes.add(position.cursor() - reader.readVarLong());
+            }
+            return new Frame(feedNumber, kind, fromCursor, position, writeTimeMicros, mutations, logIndexes);
         }
     }
 
@@ -156,14 +187,7 @@ public sealed interface StreamEvent extends Encodable {
     static StreamEvent readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case FRAME_TAG ->
-                new Frame(
-                        reader.readVarInt(),
-                        reader.readEnum(Frame.KINDS),
-                        reader.readVarLong(),
-                        FeedPosition.readFrom(reader),
-                        reader.readLong(),
-                        reader.readList(RowMutation::readFromFeed));
+            case FRAME_TAG, INDEXED_FRAME_TAG -> Frame.decodeFrame(reader, tag == INDEXED_FRAME_TAG);
             case QUEUED_TAG -> new Queued(reader.readVarInt());
             case START_TAG -> new Start(reader.readVarInt(), FeedPosition.readFrom(reader));
             case LIVE_TAG -> new Live(reader.readVarInt());

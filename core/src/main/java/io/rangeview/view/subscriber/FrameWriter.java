@@ -6,10 +6,12 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ViewLags;
 import io.rangeview.storage.Store;
 import io.rangeview.table.row.RowMutation;
-import io.rangeview.view.paging.MoveHistory;
+import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.paging.FrameRecorders;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
+import java.util.BitSet;
 import java.util.List;
 
 /** Gives a frame's rows and its group's new position to the same batch of the {@link ViewWriter}, and counts them. */
@@ -21,20 +23,23 @@ final class FrameWriter {
     private final ViewWriter writer;
     private final BuildCheckpointer checkpointer;
     private final MoveDetector moveDetector;
+    private final FrameRecorders recorders;
 
     FrameWriter(
             SubscriberEnvironment environment,
             Store store,
             ViewWriter writer,
             BuildCheckpointer checkpointer,
-            MoveHistory moveHistory) {
+            ViewGate gate) {
         this.environment = environment;
         this.counters = environment.counters();
         this.viewLags = environment.statistics().getViewLags();
         this.store = store;
         this.writer = writer;
         this.checkpointer = checkpointer;
-        this.moveDetector = new MoveDetector(environment, moveHistory, new RecentDeletes(moveHistory));
+        this.moveDetector =
+                new MoveDetector(environment, gate.getMoveHistory(), new RecentDeletes(gate.getMoveHistory()));
+        this.recorders = gate.getFrameRecorders();
     }
 
     /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
@@ -46,10 +51,19 @@ final class FrameWriter {
         writer.recordLiveRows(queuedNanos);
         environment.statistics().recordViewWrites(rows, RowMutation::key);
         recordLagAfterWrite(group.getFeed().getViewId(), frame.writeTimeMicros(), rows.size());
+        recordFrameAfterWrite(group, frame);
     }
 
     private void recordLagAfterWrite(int viewId, long writeTimeMicros, int rowCount) {
         writer.runAfterWrite(() -> viewLags.recordRows(viewId, rowCount, writeTimeMicros, writer.getWriteEndMicros()));
+    }
+
+    /** A recorder reads the view ranges only of a frame without log indexes, so the others need no copy of them. */
+    private void recordFrameAfterWrite(SegmentGroup group, StreamEvent.Frame frame) {
+        IncomingFeed feed = group.getFeed();
+        BitSet viewRanges =
+                frame.logIndexes().isEmpty() ? (BitSet) group.getViewRanges().clone() : group.getViewRanges();
+        writer.runAfterWrite(() -> recorders.recordFrame(feed.getViewId(), feed.getBaseRange(), viewRanges, frame));
     }
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
@@ -61,6 +75,7 @@ final class FrameWriter {
             writer.markGateOutdated(group.getFeed());
         }
         writeRows(group, group.divertStagedRows(frame.mutations()));
+        recordFrameAfterWrite(group, frame);
         group.skipTo(frame.position());
         int rowCount = frame.mutations().size();
         if (frame.kind() == FrameKind.CATCH_UP) {

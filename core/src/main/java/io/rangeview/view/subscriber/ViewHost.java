@@ -7,9 +7,12 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.request.CutPosition;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.view.gate.GateSample;
 import io.rangeview.view.gate.ViewGate;
+import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +83,7 @@ public final class ViewHost {
         this.storage = storage;
         this.writer = new ViewWriter(environment.runtime(), storage, gate, registry, new StoppedRanges(environment));
         this.checkpointer = new BuildCheckpointer(environment.runtime(), storage.getStore(), writer);
-        FrameWriter frameWriter =
-                new FrameWriter(environment, storage.getStore(), writer, checkpointer, gate.getMoveHistory());
+        FrameWriter frameWriter = new FrameWriter(environment, storage.getStore(), writer, checkpointer, gate);
         this.segments = new SegmentLifecycle(
                 environment.runtime().random(),
                 environment.counters(),
@@ -184,6 +187,22 @@ public final class ViewHost {
 
     public void requestProofs() {
         subscriptions.requestProofs();
+    }
+
+    /** See {@link io.rangeview.view.gate.ViewReplicaControl#awaitCutPosition}. It calls {@code callback} on the shard's loop. */
+    public void awaitCutPosition(int viewId, CutPosition position, long deadlineNanos, Consumer<Boolean> callback) {
+        ShardRuntime runtime = environment.runtime();
+        ViewFeeds view = registry.findView(viewId);
+        CutWait wait = new CutWait(
+                writer,
+                view == null ? List.of() : view.getFeeds(),
+                position,
+                ProbeStamp.readClock(runtime.clock()),
+                callback);
+        if (!wait.checkFeeds()) {
+            requestProofs();
+            runtime.loop().schedule(Math.max(1, deadlineNanos - runtime.getNowNanos()), () -> wait.finishWait(false));
+        }
     }
 
     /** Rebuilds the segments of {@code viewRange} from those of {@code baseRanges} that this shard owns. */

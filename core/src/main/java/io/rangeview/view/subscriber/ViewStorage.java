@@ -1,14 +1,19 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.request.CutPosition;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.RowStorage;
+import io.rangeview.view.stream.FeedPosition;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +50,26 @@ public final class ViewStorage {
             computeHeldRanges(listFeeds(shardIndex)).forEach(this::acquireRanges);
         }
         deleteUnheldRows();
+    }
+
+    /** See {@link io.rangeview.view.gate.ViewReplicaControl#loadCutPosition}. */
+    public CutPosition loadCutPosition(StoreReader snapshot, int viewId, int viewRange, BitSet viewRanges) {
+        List<IncomingFeed> feeds = IncomingFeed.loadFeeds(snapshot, layout, viewId, viewId);
+        BitSet equalRanges = feeds.size() == layout.rangeCount() ? (BitSet) viewRanges.clone() : new BitSet();
+        List<Long> cursors = new ArrayList<>(Collections.nCopies(layout.rangeCount(), 0L));
+        for (IncomingFeed feed : feeds) {
+            FeedPosition position = feed.findPosition(viewRange);
+            long cursor = position == null ? 0 : position.cursor();
+            BitSet feedRanges = new BitSet();
+            for (SegmentGroup group : feed.getGroups()) {
+                if (group.getPosition().isExact() && group.getPosition().cursor() == cursor) {
+                    feedRanges.or(group.getViewRanges());
+                }
+            }
+            equalRanges.and(feedRanges);
+            cursors.set(feed.getBaseRange(), cursor);
+        }
+        return new CutPosition(equalRanges, cursors);
     }
 
     public Store getStore() {

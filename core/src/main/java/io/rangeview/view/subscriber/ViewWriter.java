@@ -35,6 +35,7 @@ final class ViewWriter {
     private final List<IncomingFeed> changedFeeds = new ArrayList<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
+    private List<Runnable> writeObservers = new ArrayList<>();
     private boolean isWriting;
     private long writeStartNanos;
     private long writeEndMicros;
@@ -136,6 +137,11 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
+    /** Runs {@code observer} after the next batch, without causing one. Each frame and each proof leads to a batch. */
+    void observeNextWrite(Runnable observer) {
+        writeObservers.add(observer);
+    }
+
     /** Returns the cluster time at which the latest batch was stored. */
     long getWriteEndMicros() {
         return writeEndMicros;
@@ -205,6 +211,11 @@ final class ViewWriter {
         writeEndMicros = runtime.clusterClock().getTimeMicros();
         gatePublisher.publishStates(gateStates, runtime.clusterClock());
         batchCallbacks.forEach(Runnable::run);
+        if (!writeObservers.isEmpty()) {
+            List<Runnable> observers = writeObservers;
+            writeObservers = new ArrayList<>();
+            observers.forEach(Runnable::run);
+        }
         dispatcher.requestRun();
     }
 }

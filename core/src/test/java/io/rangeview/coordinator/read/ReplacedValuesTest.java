@@ -23,7 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReplacedValuesTest {
     private static final byte[] BASE_KEY = new byte[20];
@@ -34,11 +34,16 @@ final class ReplacedValuesTest {
             .getShard(0);
     private final ReplacedValues replacedValues = new ReplacedValues(runtime);
 
-    @ParameterizedTest(name = "rows can move: {0}")
-    @ValueSource(booleans = {true, false})
-    void keepsADeletedValueForTenSecondsIfRowsOfItsViewCanMove(boolean canRowsMove, @TempDir Path directory) {
-        Table view =
-                Shipments.withReferences(canRowsMove ? Shipments.createDepotView(2) : Shipments.createDriverView(2));
+    @ParameterizedTest(name = "view by {0}, rows can move: {1}")
+    @CsvSource({"depot, true", "driver, true", "stop, false"})
+    void keepsADeletedValueForTenSecondsIfRowsOfItsViewCanMove(
+            String keyName, boolean canRowsMove, @TempDir Path directory) {
+        Table view = Shipments.withReferences(
+                switch (keyName) {
+                    case "depot" -> Shipments.createDepotView(2);
+                    case "driver" -> Shipments.createDriverView(2);
+                    default -> Shipments.createStopView(2);
+                });
         Schema schema = new Schema(1, List.of(), List.of(Shipments.TABLE, view), 3);
         byte[] value = new byte[2000];
         ReferencedCell cell = new ReferencedCell(BASE_KEY, Cell.ofValue(Shipments.MANIFEST, value, Stamp.NONE));

@@ -54,6 +54,7 @@ final class ClusterSimulation {
     private final @Nullable CounterClients counterClients;
     private final @Nullable PipelineClients pipelineClients;
     private final @Nullable ExpiryClients expiryClients;
+    private final @Nullable CutClient cutClient;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -79,6 +80,7 @@ final class ClusterSimulation {
         this.expiryClients = workload == Workload.EXPIRIES
                 ? new ExpiryClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
+        this.cutClient = workload == Workload.CUTS ? new CutClient(cluster, clients) : null;
         this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
@@ -164,6 +166,9 @@ final class ClusterSimulation {
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             expiryClients.start();
         }
+        if (cutClient != null) {
+            cutClient.start();
+        }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -229,6 +234,9 @@ final class ClusterSimulation {
         }
         if (expiryClients != null) {
             expiryClients.stop();
+        }
+        if (cutClient != null) {
+            cutClient.stop();
         }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();

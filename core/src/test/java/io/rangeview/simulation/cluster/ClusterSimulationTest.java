@@ -118,6 +118,15 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKey("checked_expiry");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FAULT_FREE", "CRASHES", "NETWORK", "SLOW_NODES"})
+    void readsOfSeveralViewPartitionsShowOneState(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.CUTS, scenario.ordinal());
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKey("cut_read");
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

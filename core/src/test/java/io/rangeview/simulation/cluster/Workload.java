@@ -19,5 +19,7 @@ enum Workload {
     /** As {@link #SHIPMENTS}, and the {@link PipelineClients}. */
     PIPELINES,
     /** As {@link #SHIPMENTS}, and the {@link ExpiryClients}. */
-    EXPIRIES
+    EXPIRIES,
+    /** As {@link #SHIPMENTS}, and the {@link CutClient}. */
+    CUTS
 }

@@ -80,6 +80,16 @@ public final class Shipments {
                 List.of(new ColumnFilter(DRIVER, ScalarType.INT, Operator.GREATER, List.of(Values.encodeInt(0)))));
     }
 
+    /** Returns a view whose rows never move. */
+    public static Table createStopView(int tableId) {
+        return createView(
+                tableId,
+                createColumns(ColumnKind.PARTITION_KEY, STOP),
+                createColumns(ColumnKind.CLUSTERING, ID),
+                createColumns(ColumnKind.REGULAR, MANIFEST),
+                List.of());
+    }
+
     /** Returns a view whose key changes with every write. */
     public static Table createVersionView(int tableId) {
         return createView(

@@ -53,7 +53,9 @@ final class BucketedViewTest {
     }
 
     @ParameterizedTest
-    @EnumSource(SnapshotRetention.class)
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"CUT_START", "CUT"})
     void fillsAPageWhoseRowsAreAllInOneBucket(SnapshotRetention retention) {
         Table view = Shipments.withBuckets(DRIVER_VIEW, 8);
         ViewBuckets buckets = ViewBuckets.findBuckets(view);

@@ -29,6 +29,9 @@ final class CompiledSelect {
     /** Whether {@link #table} is a view with a clustering column outside the primary key of its base table. */
     final boolean hasMutableClustering;
 
+    /** Whether {@link #table} is a view with a partition key column outside the primary key of its base table. */
+    final boolean hasMutablePartitionKey;
+
     final RowLayout layout;
     final Selection selection;
     final ReadRestrictions restrictions;
@@ -73,6 +76,7 @@ final class CompiledSelect {
         ViewDefinition view = table.view();
         baseTable = view == null ? null : schema.findTable(view.baseTableId());
         hasMutableClustering = baseTable != null && ViewFunction.hasMutableClustering(baseTable, table);
+        hasMutablePartitionKey = baseTable != null && ViewFunction.hasMutablePartitionKey(baseTable, table);
         layout = new RowLayout(isStored && !table.isView());
         selection = SelectionCompiler.compileSelectors(statement, compiler, layout);
         List<Column> selectedColumns = List.copyOf(layout.getColumns());

@@ -41,14 +41,14 @@ final class SortingReader implements RowOutput {
 
     private record RefusedScan(List<KeyRange> ranges, List<List<byte @Nullable []>> rows, Throwable failure) {}
 
-    SortingReader(CompiledSelect select, PageAttempt attempt) {
+    SortingReader(CompiledSelect select, PageAttempt attempt, PageSnapshots snapshots) {
         Execution execution = attempt.execution();
         long statementLimit = select.limit.evaluateLimit(execution.scope());
         this.select = select;
         this.pageSize = execution.options().pageSize();
         this.rowLimit = pageSize > 0 ? Math.min(statementLimit, pageSize + 1L) : statementLimit;
         this.page = new PageBuilder(select, execution, rowLimit, false);
-        this.source = new RangeScanner.Source(select, attempt, new PageSnapshots(execution.database()));
+        this.source = new RangeScanner.Source(select, attempt, snapshots);
     }
 
     CompletableFuture<QueryResult> readPartitions(List<List<KeyRange>> partitions) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a base table or view as a list of key ranges, one page at a time. */
@@ -63,14 +65,20 @@ record StoredTableReader(CompiledSelect select) {
         if (partitions.size() == 1) {
             return scanRanges(attempt, state, keyTimeMicros, partitions.getFirst());
         }
-        if (select.sortIndexes.length > 0) {
-            return new SortingReader(select, attempt).readPartitions(partitions);
-        }
-        return scanRanges(
-                attempt,
-                state,
-                keyTimeMicros,
-                partitions.stream().flatMap(List::stream).toList());
+        List<KeyRange> ranges = partitions.stream().flatMap(List::stream).toList();
+        return select.sortIndexes.length > 0
+                ? sortPartitions(attempt, partitions, ranges)
+                : scanRanges(attempt, state, keyTimeMicros, ranges);
+    }
+
+    private CompletableFuture<QueryResult> sortPartitions(
+            PageAttempt attempt, List<List<KeyRange>> partitions, List<KeyRange> ranges) {
+        Function<PageSnapshots, CompletableFuture<QueryResult>> sorter =
+                snapshots -> new SortingReader(select, attempt, snapshots).readPartitions(partitions);
+        CutScanner cutScanner = new CutScanner(select, attempt, ranges);
+        return cutScanner.isRequired()
+                ? cutScanner.scanCut(sorter)
+                : sorter.apply(new PageSnapshots(attempt.execution().database()));
     }
 
     /** Splits the selected tokens at the boundaries of token ranges, so that the parts can be read concurrently. */
@@ -112,15 +120,16 @@ record StoredTableReader(CompiledSelect select) {
                             null));
         };
         CompletableFuture<ScannedPage> scannedPage;
+        Function<PageSnapshots, CompletableFuture<ScannedPage>> rangeScanner =
+                snapshots -> scanner.scanPage(snapshots, null);
+        CutScanner cutScanner = new CutScanner(select, attempt, ranges);
+        boolean usesCut = state == null && cutScanner.isRequired();
         if ((isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()) {
-            scannedPage = new MovingRowPager(
-                            select,
-                            attempt,
-                            ranges,
-                            state,
-                            pageRowLimit < remainingRowCount,
-                            snapshots -> scanner.scanPage(snapshots, null))
-                    .readPage();
+            MovingRowPager pager =
+                    new MovingRowPager(select, attempt, ranges, state, pageRowLimit < remainingRowCount, rangeScanner);
+            scannedPage = usesCut ? readFirstPage(() -> cutScanner.scanCut(rangeScanner), pager) : pager.readPage();
+        } else if (usesCut) {
+            scannedPage = cutScanner.scanCut(rangeScanner);
         } else if (select.restrictions.usesIndex() && !ranges.isEmpty()) {
             KeyRange keys = (start == null ? ranges.getFirst() : start.remainingKeys())
                     .withEnd(ranges.getLast().end());
@@ -130,6 +139,27 @@ record StoredTableReader(CompiledSelect select) {
         }
 
         return scannedPage.thenApply(page -> buildResult(page, rowLimit - remainingRowCount, keyTimeMicros.get()));
+    }
+
+    /**
+     * A later page cannot continue in a cut, so {@code pager} reads the first of several pages again. A result of one page always comes from a cut, also if
+     * it is {@code pager} that finds no further rows.
+     */
+    private static CompletableFuture<ScannedPage> readFirstPage(
+            Supplier<CompletableFuture<ScannedPage>> cutReader, MovingRowPager pager) {
+        return cutReader.get().thenCompose(cutPage -> {
+            if (cutPage.end() == null) {
+                return CompletableFuture.completedFuture(cutPage);
+            }
+            cutPage.rows().releaseMemory();
+            return pager.readPage().thenCompose(page -> {
+                if (page.end() != null) {
+                    return CompletableFuture.completedFuture(page);
+                }
+                page.rows().releaseMemory();
+                return readFirstPage(cutReader, pager);
+            });
+        });
     }
 
     private QueryResult buildResult(ScannedPage page, long earlierRowCount, long keyTimeMicros) {

@@ -1,0 +1,179 @@
+package io.rangeview.simulation.paging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.coordinator.ViewCut;
+import io.rangeview.memory.MemoryUse;
+import io.rangeview.node.Node;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.RowOperation;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.CutRead;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.cluster.StoredRows;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.read.ReferencingResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads of all partitions of a view on seven nodes, while its rows keep moving between them. */
+final class ViewCutTest {
+    private static final int NODE_COUNT = 7;
+    private static final int RANGE_COUNT = 16;
+    private static final int ROW_COUNT = 24;
+    private static final int DRIVER_COUNT = 8;
+    private static final int LARGE_MANIFEST_BYTES = 20_000;
+    private static final List<Integer> ALL_IDS =
+            IntStream.range(0, ROW_COUNT).boxed().toList();
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, NODE_COUNT, RANGE_COUNT);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private Table view;
+    private int manifestBytes;
+    private boolean isMoving;
+
+    @ParameterizedTest(name = "{0} buckets, references: {1}, manifest of {2} bytes, scan: {3}, serial: {4}")
+    @CsvSource({
+        "1, false, 10, false, false",
+        "1, false, 10, true, true",
+        "1, false, 20000, false, true",
+        "3, false, 10, true, false",
+        "3, true, 20000, false, false"
+    })
+    void returnsEachMovingRowOnce(
+            int bucketCount, boolean hasReferences, int rowManifestBytes, boolean isScan, boolean isSerial) {
+        createView(bucketCount, hasReferences, rowManifestBytes);
+        Machine slowMachine = cluster.getMachine(1);
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(slowMachine.getAddress(), Duration.ofMillis(10).toNanos(), 0);
+        startMoves();
+
+        int wrongResultCount = 0;
+        for (int round = 0; round < 3 * NODE_COUNT; round++) {
+            Machine coordinator = cluster.getMachine(round % NODE_COUNT);
+            assertThat(readIds(
+                            coordinator,
+                            node -> createRead(node, isScan, isSerial).readRows()))
+                    .isEqualTo(ALL_IDS);
+            List<Integer> idsWithoutCut = readIds(
+                    coordinator, node -> createRead(node, isScan, isSerial).readRanges(node.getDatabase()::read));
+            wrongResultCount += idsWithoutCut.equals(ALL_IDS) ? 0 : 1;
+        }
+
+        assertThat(wrongResultCount)
+                .as("wrong results of the same reads without a cut")
+                .isPositive();
+        isMoving = false;
+        cluster.runFor(Duration.ofSeconds(7));
+        assertThat(countOpenSnapshots()).isZero();
+        assertThat(cluster.getMachines()).allMatch(machine -> getRecordedBytes(machine) == 0);
+    }
+
+    @Test
+    void refusesARowThatMovedWithANewReferencedValue() {
+        createView(1, true, LARGE_MANIFEST_BYTES);
+        ViewCut cut = openCut();
+        cluster.waitFor(cluster.startWrite(
+                cluster.getMachine(0), 0, List.of(ShipmentCluster.createUpsert(0, 1, LARGE_MANIFEST_BYTES + 1))));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThatThrownBy(() -> readCut(cut)).cause().matches(ReferencingResult::isKeyChangeFailure);
+    }
+
+    @Test
+    void refusesToReadAfterTheLossOfASnapshot() {
+        createView(1, false, 10);
+        ViewCut cut = openCut();
+        assertThat(readCut(cut)).isEqualTo(ALL_IDS);
+
+        cluster.getMachines().stream().skip(1).forEach(Machine::crash);
+        cluster.getMachines().stream().skip(1).forEach(Machine::start);
+        cluster.waitUntilHealthy();
+
+        assertThatThrownBy(() -> readCut(cut)).cause().hasMessageContaining("has expired");
+    }
+
+    private void createView(int bucketCount, boolean hasReferences, int rowManifestBytes) {
+        Table definition = Shipments.withBuckets(ShipmentCluster.DRIVER_VIEW, bucketCount);
+        view = hasReferences ? Shipments.withReferences(definition) : definition;
+        manifestBytes = rowManifestBytes;
+        cluster.createView(view);
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 0, manifestBytes);
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    private void startMoves() {
+        isMoving = true;
+        ALL_IDS.forEach(this::moveRow);
+    }
+
+    private void moveRow(int id) {
+        RowOperation move = ShipmentCluster.createUpsert(0, random.nextInt(DRIVER_COUNT), manifestBytes);
+        var _ = cluster.startWrite(cluster.getMachine(id % NODE_COUNT), id, List.of(move))
+                .thenRun(() -> {
+                    if (isMoving) {
+                        cluster.getSimulator().schedule(random.nextLong(10_000_000), () -> moveRow(id));
+                    }
+                });
+    }
+
+    private CutRead createRead(Node node, boolean isScan, boolean isSerial) {
+        List<KeyRange> keyRanges = isScan
+                ? List.of(RowKeys.getTokenKeyRange(view.id(), Long.MIN_VALUE, Long.MAX_VALUE))
+                : IntStream.range(0, DRIVER_COUNT)
+                        .mapToObj(driver -> KeyRange.ofPrefix(
+                                RowKeys.encodeRowKey(view, List.of(Values.encodeInt(driver)), List.of())))
+                        .toList();
+        long schemaVersion = node.getDatabase().getMetadata().schema().version();
+        return new CutRead(
+                node.getDatabase(),
+                ModelRow.createRequest(view, schemaVersion, keyRanges.getFirst(), false, 3, isSerial),
+                keyRanges);
+    }
+
+    private ViewCut openCut() {
+        return cluster.waitFor(cluster.call(cluster.getMachine(0), node -> {
+            CutRead read = createRead(node, false, false);
+            return node.getDatabase().openViewCut(read.request(), read.keyRanges());
+        }));
+    }
+
+    private List<Integer> readCut(ViewCut cut) {
+        return readIds(
+                cluster.getMachine(0), node -> createRead(node, false, false).readRanges(cut::read));
+    }
+
+    private List<Integer> readIds(Machine coordinator, Function<Node, CompletableFuture<ReadResult>> reader) {
+        List<ModelRow> rows = ModelRow.decodeRows(view, cluster.waitFor(cluster.call(coordinator, reader)));
+        return ShipmentCluster.listValues(rows, Shipments.ID).stream().sorted().toList();
+    }
+
+    private long getRecordedBytes(Machine machine) {
+        return cluster.waitFor(cluster.call(
+                machine,
+                node -> CompletableFuture.completedFuture(node.getDatabase()
+                        .getMemoryAccounts()
+                        .getAccount(MemoryUse.CUT_ROWS)
+                        .getUsedBytes())));
+    }
+
+    private int countOpenSnapshots() {
+        return cluster.getMachines().stream()
+                .mapToInt(machine -> StoredRows.getStore(machine, true).getOpenHandleCount())
+                .sum();
+    }
+}

@@ -1,0 +1,62 @@
+# One read of several view partitions omitted or repeated a row that moved between them
+
+**Found by** an independent model tester (history). It had been a documented limit.
+
+**How it showed.** Shipments moved between two depots, without any fault. Of 389 unpaged `SERIAL` reads with `depot IN ('north', 'south')`, 298 lacked one. Others had one twice.
+Token scans and `count(*)` had the same fault.
+
+**Cause.** Each partition was read from a snapshot of its own, so from another index of the row's base range.
+
+## Fix
+
+Invariant I20: all partitions of a result of one page reflect the same log index of each base range. A row has one view key at an index, so it appears once. The snapshots form a *cut*:
+
+1. The coordinator asks as few nodes as possible. Each passes the gate, opens one snapshot for all requested view ranges that it can serve, and returns its stored cursors.
+   From before that snapshot on, it records the frames that it stores in the requested keys (`FrameRecorder`). A snapshot that has all view ranges is the cut, as always on three nodes.
+2. The cut is the highest cursor of each base range. Each node waits until it has reached those, or has a proof that it requested afterwards (`CutWait`). It then lays the recorded rows up to the cut over its snapshot (`WriteOverlay`).
+3. The statement runs as before, on these snapshots. So `LIMIT`, `ORDER BY`, aggregates, filters and buckets needed no change.
+
+The cut is fixed in step 2, so no later write delays or repeats the read. A node records only what lies between its own cursors and the cut, however long the scan takes.
+
+A frame covers several indexes, and its boundaries differ between sources. So in feature version 7 a live frame states the index of each row. A catch-up between a node's cursor and the cut
+has no such indexes. It counts as a lost snapshot, as do a rebuild and a full memory account, and the page starts again at most twice.
+
+A referenced value that has been replaced comes from the base snapshots of `ReplacedValues`, which views with a mutable partition key now have too. If it is in none, and its row has another key by now, the page takes a new cut, at most 8 times.
+
+## Rejected
+
+- Reading again until no row has moved does not end under load.
+- Removing duplicates by base key finds no missing row, and needs memory for each row of a `count(*)`.
+- Base reads of the rows that moved recently: the clock margin of `MoveHistory` makes that seconds of all moves, and the coordinator would have to merge them into limits, order and groups.
+- Undoing writes back to the lowest cursor needs the old row of each blind write, so one read for each. A long scan would hold all of them.
+- One snapshot for each view range: a scan would open R snapshots, and exchange R x R cursors.
+
+**Wrong guess.** The stored feeds were taken to be in the order of their base ranges. Their keys have signed tokens. Both new simulation tests found that at once.
+
+## Across pages
+
+A result of several pages can still omit or repeat such a row. No server can exclude that for all clients. Let a page end after `north`, let a row then move from `south` to `north`, and let the client pause
+for longer than `max_staleness`. The next page has four choices:
+
+| It | And so |
+| --- | --- |
+| Omits the row | Has this bug |
+| Returns it under `south` | Shows a key that the row left more than `max_staleness` ago, against P2 |
+| Returns it under `north` | Reopens a finished partition, against the order of pages, `GROUP BY` and `PER PARTITION LIMIT`. It must also know that no earlier page had the row, from state that grows with the moves or the result |
+| Refuses | Never lets a scan or `export` of a busy view end if that takes longer than `max_staleness` |
+
+For reads that end within `max_staleness`, a fix is left to try: keep the cut between pages, and refuse afterwards. To refuse only inside the race, it needs a history of moves between partitions on all replicas.
+Until then only the first page takes a cut. One on each later page would remove duplicates within that page only, which no client could rely on.
+
+## Tests
+
+`RowMovingBetweenPartitionsTest` (9 cases fail without a cut; the one of several pages is expected to fail), `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
+The simulation's workload `cuts` checks a read of several partitions as one read. 132 runs of all scenarios checked 56,163 of them, without a violation.
+
+## Cost
+
+- A read of one partition, or of a view whose partition key is part of the base key, is unchanged. Each row of a live frame has one or two more bytes.
+- Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes, and needs all its view ranges.
+- A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
+- If the view's clustering key can change too, the first of several pages is read twice, because a later page cannot continue in a cut.
+- Such reads go to few nodes, not to the replica that caches each partition.
