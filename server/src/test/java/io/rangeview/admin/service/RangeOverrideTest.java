@@ -24,6 +24,6 @@ final class RangeOverrideTest {
                 .hasFieldOrPropertyWithValue("statusCode", AdminException.HTTP_TOO_EARLY);
         operations.overrideRange(0, "127.0.0.2", false);
 
-        assertThat(node.commands).containsExactly(new MetadataCommand.OverrideRange(0, 0, 2, false));
+        assertThat(node.commands).containsExactly(new MetadataCommand.OverrideRange(0, 1, 2, false));
     }
 }
