@@ -6,10 +6,14 @@
 
 **Cause.** `CutSelector` selects the plain write by its partition, and the later batch by that write's row. The batch's time became the transaction bound of all ranges, from which the 250 ms and the column drops were measured too.
 
-**Fix.** A part after the prefix whose transaction follows the restored time raises no bound. That transaction is selected by its exact time, as an outlier is. The time is refused if such a transaction follows a column drop of its table, or a write in its partition that arrived over 250 ms after the restored time.
+**First fix.** The later transaction was selected by its exact time. Another tester (operator tools) then found its part in an unrelated partition, with that partition's later writes. It also needed feature version 7,
+so a restore during the finalization [mixed two cuts](restore-across-upgrade.md).
 
-**Cost.** Those refusals, which apply to every table of the time. A chain of such transactions across ranges takes one iteration of the cut for each link, and over 32 are refused.
+**Fix.** No later transaction is selected. A part that is prepared after another was applied in its partition gets a later position. So a later batch that precedes the stalled part has passed it after its prepare, as has every later write after that batch.
+The stalled part depends on none of those. The selector reads backwards, and meets the batch after the writes, so it then makes another pass. A time whose selected rows still need a later transaction is refused. That holds for all feature versions, and for archives of 0.4.0.
 
-**Before feature version 7** a task cannot name exact times, so such a time is refused, and the error names `upgrade --finalize`. The same archive then restores it. A task that runs on a node of 0.4.0 still raises the bound.
+**Rejected.** The time of the prepare in a part's image would not help existing archives. A refusal without the second pass would refuse the times of both finds.
 
-**Test.** `CutSelectorTest.raisesNoBoundForLaterBatchThatSelectedWriteFollows` and the two `refusesTimeWhoseLaterBatch` tests. `refusesTimeThatDependsOnLaterBatchBeforeFeatureVersion7` covers the older version. `reportsLaterTransactionThatSelectedRowsDependOn` required the raised bound, and now requires the exact time.
+**Cost.** That refusal, and a second read of the range's last segments in such a case. A task that runs on a node of 0.4.0 still raises the bound.
+
+**Test.** `CutSelectorTest.omitsLaterBatchThatHasPassedStalledPartAndTheWritesAfterIt` and the two after it, and the two `refusesTimeWhose` tests. They replace the tests of the first fix.

@@ -6,8 +6,8 @@
 
 **Cause.** Each attempt computes the cuts again, and keeps the ranges that earlier attempts have loaded. Releases and feature versions select different entries.
 
-**Fix.** The staged tables hold a hash of the cuts, and an attempt with another one fails the job before it loads or publishes. A time that
-[feature version 7 selects differently](later-batch-raises-restored-time.md) is refused before it, so the finalization fails no job.
+**Fix.** The staged tables hold a hash of the cuts, and an attempt with another one fails the job before it loads or publishes. Both feature versions now
+[select the same entries](later-batch-raises-restored-time.md), so the finalization fails no job.
 
 **Test.** `ResumedRestoreTest`.
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range contributes its entries up to that time. Those can include a part of a transaction whose other parts came later. So all
  * ranges add the parts of the transactions up to the latest such transaction's time, and repeat that until it no longer rises. A transaction
- * whose time is far after the requested one, or is after it and only precedes a selected entry, raises no bound, and is selected by its exact time.
+ * whose time is far after the requested one, because the clocks were set back, raises no bound, and is selected by its exact time.
  *
  * @param images by range index of the backup
  * @param cuts likewise, or empty for the backup alone

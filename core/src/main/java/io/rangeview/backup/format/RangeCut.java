@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaFileName the first segment that ends with that version or a later one; null for version 0
  * @param cleanupDigestDeltas by table id: what the omitted entries have changed in the rows and partition headers of the later ones
  * @param outlierMicros the times of its transactions that are over {@link #MAX_PREPARE_DELAY_MICROS} after the requested time, or that
- *     follow both that time and the prefix. As a bound, they would select unrelated later transactions. Null before feature version 7
+ *     follow both that time and such a prefix. As a bound, they would select unrelated later transactions. Null before feature version 7
  */
 public record RangeCut(
         String directory,

@@ -37,8 +37,13 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
                     }
                     ArchiveSegment lastSegment = chain.isEmpty() ? task.lastSegment() : unreadSegments.getLast();
                     return steps.repeatStep(() -> readLastSegment(unreadSegments, sizesByName))
-                            .thenCompose(_ -> selectSchemaVersion(chain, sizesByName))
-                            .thenApply(schemaVersion -> selector.createCut(chain, lastSegment, schemaVersion));
+                            .thenCompose(_ -> {
+                                CutSelector nextSelector = selector.findNextPass();
+                                return nextSelector != null
+                                        ? new CutFinder(environment, steps, task, nextSelector).findCut(sizesByName)
+                                        : selectSchemaVersion(chain, sizesByName)
+                                                .thenApply(version -> selector.createCut(chain, lastSegment, version));
+                            });
                 });
     }
 

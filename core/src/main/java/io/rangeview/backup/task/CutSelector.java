@@ -14,6 +14,7 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a {@link RangeCut}. It takes the images in reverse order, and selects an entry only if the outcome of a later selected one
@@ -30,6 +32,9 @@ import org.agrona.collections.LongHashSet;
  *
  * <p>Sharing a record is no such dependence for a cleanup step, or for a partition header. Their other rows would select unrelated writes.
  * Only their digest deltas count, and {@link OmittedVersions} corrects the records.
+ *
+ * <p>A transaction after the requested time is never selected. If it precedes a selected part in its partition, it has passed that part, which was
+ * therefore prepared. So have the later writes that follow it, and the part does not depend on them. Only a second pass can know that in time.
  */
 final class CutSelector {
     private final Task.FindCut task;
@@ -60,6 +65,13 @@ final class CutSelector {
     /** Bounds the times of the selected parts. */
     private long selectedMicros;
 
+    /** By partition hash, the first part of a later transaction that has passed a selected entry: as earlier passes and as this one have found it. */
+    private final Map<Long, Long> knownPassingIndexes;
+
+    private final Map<Long, Long> passingIndexes;
+
+    private boolean needsLaterTransaction;
+
     private record EntryRow(
             int tableId, long keyHash, long partitionHash, boolean isHeader, long digestDelta, int[] columnIds) {
         static EntryRow fromVersion(ArchivedChange.RowVersion row) {
@@ -79,8 +91,28 @@ final class CutSelector {
     }
 
     CutSelector(Task.FindCut task) {
+        this(task, Map.of());
+    }
+
+    private CutSelector(Task.FindCut task, Map<Long, Long> knownPassingIndexes) {
         this.task = task;
         this.selectedMicros = task.transactionMicros();
+        this.knownPassingIndexes = knownPassingIndexes;
+        this.passingIndexes = new HashMap<>(knownPassingIndexes);
+    }
+
+    /**
+     * Returns null if the selection is complete, and otherwise a selector that must take the images again.
+     *
+     * @throws BackupException if no exact selection exists
+     */
+    @Nullable
+    CutSelector findNextPass() {
+        if (needsLaterTransaction && passingIndexes.equals(knownPassingIndexes)) {
+            throw BackupException.createInvalid(
+                    "a logged batch that ran at that time depends on a later one; choose an earlier time");
+        }
+        return needsLaterTransaction ? new CutSelector(task, passingIndexes) : null;
     }
 
     /** Returns whether the name of {@code segment} does not suffice for {@link #addPrefix}. */
@@ -127,6 +159,11 @@ final class CutSelector {
                 yield false;
             }
             case ArchivedChange.Cleanup _ -> false;
+            case TransactionPart part
+            when part.transactionMicros() > getMaxBoundMicros() && !task.followsClockStep() -> {
+                addLaterPart();
+                yield false;
+            }
             case TransactionPart part -> isRequested(part.transactionMicros()) || precedesSelectedRow();
             case ArchivedChange.QueuedWrite write -> isWriteRequired(write.arrivalMicros());
             default -> isWriteRequired(firstElement.timeMicros());
@@ -153,12 +190,7 @@ final class CutSelector {
     }
 
     long selectSchemaVersion(Schema prefixSchema) {
-        long version = schemaSelector.selectVersion(prefixSchema, selectedMicros);
-        if (hasLaterTransaction() && version != schemaSelector.selectVersion(prefixSchema, getMaxBoundMicros())) {
-            throw BackupException.createInvalid(
-                    "a logged batch that ran at that time depends on one that follows a later column drop; choose an earlier time");
-        }
-        return Math.max(prefixSchemaVersion, version);
+        return Math.max(prefixSchemaVersion, schemaSelector.selectVersion(prefixSchema, selectedMicros));
     }
 
     RangeCut createCut(List<ArchiveSegment> chain, ArchiveSegment lastSegment, long schemaVersion) {
@@ -188,9 +220,12 @@ final class CutSelector {
         return Math.max(task.timeMicros(), task.transactionMicros());
     }
 
-    /** Returns whether a part that was requested by its exact time was sent after the requested time. */
-    private boolean hasLaterTransaction() {
-        return selectedMicros > getMaxBoundMicros() && !task.followsClockStep();
+    private void addLaterPart() {
+        needsLaterTransaction |= precedesSelectedRow();
+        entryRows.stream()
+                .map(EntryRow::partitionHash)
+                .filter(selectedPartitionHashes::contains)
+                .forEach(partitionHash -> passingIndexes.merge(partitionHash, firstElement.index(), Math::min));
     }
 
     private boolean mayPrecedePrepare(long timeMicros) {
@@ -198,18 +233,17 @@ final class CutSelector {
     }
 
     private boolean isWriteRequired(long arrivalMicros) {
-        boolean isRequired = precedesSelectedRow()
+        return precedesSelectedRow()
                 || (arrivalMicros <= unknownPartitionMicros && !entryRows.isEmpty())
                 || (mayPrecedePrepare(arrivalMicros)
-                        && entryRows.stream().anyMatch(row -> selectedPartitionHashes.contains(row.partitionHash())));
-        if (isRequired
-                && hasLaterTransaction()
-                && arrivalMicros > task.timeMicros() + MAX_PREPARE_DELAY_MICROS
-                && listDeleteSteps().allMatch(step -> step.oldRemainders().isEmpty())) {
-            throw BackupException.createInvalid("a logged batch that ran at that time follows a write of "
-                    + (arrivalMicros - task.timeMicros()) / 1000 + " ms later; choose an earlier time");
-        }
-        return isRequired;
+                        && entryRows.stream()
+                                .anyMatch(row -> selectedPartitionHashes.contains(row.partitionHash())
+                                        && !hasPassedSelectedParts(row.partitionHash(), arrivalMicros)));
+    }
+
+    private boolean hasPassedSelectedParts(long partitionHash, long arrivalMicros) {
+        return arrivalMicros > getMaxBoundMicros()
+                && firstElement.index() > knownPassingIndexes.getOrDefault(partitionHash, Long.MAX_VALUE);
     }
 
     private boolean precedesSelectedRow() {
@@ -242,13 +276,8 @@ final class CutSelector {
             throw BackupException.createInvalid(
                     "a logged batch that ran at that time is incomplete, because the rows of a truncated or dropped table were released before it had finished; choose an earlier time");
         }
-        boolean isLater = part.transactionMicros() > getMaxBoundMicros();
-        if (isLater && task.outlierMicros() != null) {
+        if (task.outlierMicros() != null && part.transactionMicros() > getMaxBoundMicros()) {
             addOutlier(part.transactionMicros());
-        } else if (isLater && !task.followsClockStep()) {
-            // A higher bound would select the later batches and column drops of all ranges.
-            throw BackupException.createInvalid(
-                    "a logged batch that ran at that time depends on a later one, which needs feature version 7; run upgrade --finalize, or choose an earlier time");
         } else {
             addTransaction(part.transactionMicros());
         }

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries are at the indexes 1, 2 and so on. The cut is at {@link #TIME}, with the transactions up to that time. */
 class CutSelectorTest {
@@ -70,51 +71,46 @@ class CutSelectorTest {
     }
 
     @Test
-    void reportsLaterTransactionThatSelectedRowsDependOn() {
+    void refusesTimeWhoseRowsDependOnLaterTransaction() {
         addEntry(LATE, new ArchivedChange.TransactionPart(SOON), createRow(1, 1));
         addEntry(LATE, new ArchivedChange.QueuedWrite(TIME), createRow(1, 1), createRow(1, 2));
         addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 2));
 
-        assertThat(selectEntries().outlierMicros()).containsExactly(SOON);
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("depends on a later one");
     }
 
-    @Test
-    void raisesNoBoundForLaterBatchThatSelectedWriteFollows() {
-        addEntry(SOON, new ArchivedChange.TransactionPart(SOON), createRow(2, 1));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsLaterBatchThatHasPassedStalledPartAndTheWritesAfterIt(boolean hasOutliers) {
+        outlierMicros = hasOutliers ? new TreeSet<>() : null;
+        addEntry(SOON, createRow(2, 2));
+        addEntry(SOON, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(2, 1));
         addLaterBatchBeforeStalledPart();
-        outlierMicros.addAll(selectEntries().outlierMicros());
 
         RangeCut cut = selectEntries();
 
         assertThat(cut.maxTransactionMicros()).isEqualTo(TIME);
-        assertThat(cut.outlierMicros()).containsExactly(LATER_BATCH_MICROS);
-        assertThat(cut.laterIndexes()).containsExactly(2L, 3L, 5L);
+        assertThat(cut.outlierMicros()).isNullOrEmpty();
+        assertThat(cut.laterIndexes()).containsExactly(6L);
     }
 
     @Test
-    void refusesTimeWhoseLaterBatchFollowsColumnDrop() {
+    void selectsWritesThatMayPrecedeThePrepareOfAPassedPart() {
+        addEntry(SOON, createRow(1, 4));
+        addEntry(LATE, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(1, 1));
+        addEntry(LATE, new ArchivedChange.QueuedWrite(LATER_BATCH_MICROS + 1), createRow(1, 1));
+        addEntry(LATE, new ArchivedChange.QueuedWrite(TIME - 1), createRow(1, 2));
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 3));
+
+        assertThat(selectEntries().laterIndexes()).containsExactly(1L, 4L, 5L);
+    }
+
+    @Test
+    void omitsColumnDropThatPrecedesLaterBatch() {
         addSchema(9, Shipments.TABLE.withDroppedColumn(Shipments.TABLE.findColumn(Shipments.DEPOT), SOON / 1000));
         addLaterBatchBeforeStalledPart();
-        outlierMicros.add(LATER_BATCH_MICROS);
 
-        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a later column drop");
-    }
-
-    @Test
-    void refusesTimeWhoseLaterBatchFollowsWriteBeyondPrepareDelay() {
-        addEntry(TIME + 300_000, createRow(1, 2));
-        addEntry(LATE, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(1, 1));
-        outlierMicros.add(LATER_BATCH_MICROS);
-
-        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a write of 300 ms later");
-    }
-
-    @Test
-    void refusesTimeThatDependsOnLaterBatchBeforeFeatureVersion7() {
-        outlierMicros = null;
-        addLaterBatchBeforeStalledPart();
-
-        assertThatThrownBy(this::selectEntries).hasMessageContaining("run upgrade --finalize");
+        assertThat(selectEntries().schemaVersion()).isZero();
     }
 
     @Test
@@ -184,12 +180,11 @@ class CutSelectorTest {
     }
 
     @Test
-    void refusesTimeWhoseBatchFollowsMuchLaterWrite() {
-        addEntry(LATE - 1, createRow(1, 1));
-        addEntry(LATE, new ArchivedChange.TransactionPart(LATE), createRow(1, 1));
-        outlierMicros.add(LATE);
+    void refusesTimeWhoseBatchFollowsMuchLaterBatchInItsRow() {
+        addEntry(LATE - 1, new ArchivedChange.TransactionPart(LATE - 1), createRow(1, 1));
+        addEntry(LATE, new ArchivedChange.TransactionPart(TIME), createRow(1, 1));
 
-        assertThatThrownBy(this::selectEntries).hasMessageContaining("follows a write of 4999 ms later");
+        assertThatThrownBy(this::selectEntries).hasMessageContaining("depends on a later one");
     }
 
     @ParameterizedTest
@@ -224,7 +219,7 @@ class CutSelectorTest {
         assertThat(selectEntries().schemaVersion()).isEqualTo(expectedVersion);
     }
 
-    /** The plain write is selected by the partition of the stalled part, and the later batch by the row of that write. */
+    /** The first pass selects the plain write by the partition of the stalled part, and its row needs the later batch. */
     private void addLaterBatchBeforeStalledPart() {
         addEntry(LATER_BATCH_MICROS, new ArchivedChange.TransactionPart(LATER_BATCH_MICROS), createRow(1, 1));
         addEntry(LATER_BATCH_MICROS + 1000, createRow(1, 1));
@@ -247,8 +242,11 @@ class CutSelectorTest {
         var lastSegment = new ArchiveSegment(1, 0, 0, 0, 0);
         var selector = new CutSelector(
                 new Task.FindCut("/backups", "changes", lastSegment, TIME, TIME, outlierMicros, followsClockStep));
-        elements.reversed().forEach(selector::addElement);
-        selector.finishEntry();
+        for (CutSelector pass = selector; pass != null; pass = pass.findNextPass()) {
+            selector = pass;
+            elements.reversed().forEach(selector::addElement);
+            selector.finishEntry();
+        }
         return selector.createCut(List.of(lastSegment), lastSegment, selector.selectSchemaVersion(prefixSchema));
     }
 
