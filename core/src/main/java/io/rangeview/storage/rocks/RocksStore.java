@@ -127,9 +127,12 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     public void flush() {
         long stamp = beginUse();
-        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(!options.isSalvaging())) {
             updateBlockSizes();
             database.flush(flushOptions, families);
+            if (options.isSalvaging()) {
+                SalvageFlush.awaitFlush(database, families, directory);
+            }
             for (WriteSet.DeleteRange deletion : unflushedDeletions) {
                 DeletedRangeCompactor compactor = compactors.get(deletion.family());
                 if (compactor != null) {

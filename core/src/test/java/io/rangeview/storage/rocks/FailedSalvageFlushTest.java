@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +37,6 @@ final class FailedSalvageFlushTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[the flush has ended]")
     void flushReportsItsFailure(@TempDir Path directory) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

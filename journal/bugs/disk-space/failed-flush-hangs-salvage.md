@@ -1,0 +1,13 @@
+# A failed flush hung the replacement of a view store
+
+**Found by** an independent model tester (disk faults).
+
+**How it showed.** A node that replaced its damaged view store met a second disk error. It never served again, logged nothing, and ignored SIGTERM.
+
+**Cause.** A salvage opens RocksDB without `paranoid_checks`. A failed flush then sets no background error, so `flush` waits forever.
+
+**Fix.** `SalvageFlush` polls the flush and the count of background errors, and takes the cause from RocksDB's log. A full disk restarts the node within its process, and another error stops it.
+
+**Test.** `FailedSalvageFlushTest`.
+
+**Cost.** None.
