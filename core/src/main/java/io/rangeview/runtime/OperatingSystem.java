@@ -1,16 +1,27 @@
 package io.rangeview.runtime;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Access to the features of Linux that the JDK does not offer. */
 public final class OperatingSystem {
+    /** The size of {@code struct statvfs} in 64-bit Linux, and the indexes of {@code f_files} and {@code f_favail}, in words. */
+    private static final int STATVFS_WORD_COUNT = 14;
+
+    private static final int TOTAL_INODES_INDEX = 5;
+    private static final int FREE_INODES_INDEX = 7;
+    private static final @Nullable MethodHandle STATVFS =
+            isLinux() ? findFunction("statvfs", ValueLayout.ADDRESS, ValueLayout.ADDRESS) : null;
+
     private OperatingSystem() {}
 
     public static boolean isLinux() {
@@ -28,6 +39,24 @@ public final class OperatingSystem {
             var _ = (int) findFunction("umask", ValueLayout.JAVA_INT).invokeExact(0b000_111_111);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call umask", failure);
+        }
+    }
+
+    /** Returns the free inodes of the volume of {@code path}, or {@link Long#MAX_VALUE} if it reports no limit. */
+    public static long readFreeInodeCount(Path path) {
+        if (STATVFS == null) {
+            return Long.MAX_VALUE;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment result = arena.allocate(ValueLayout.JAVA_LONG, STATVFS_WORD_COUNT);
+            int status = (int) STATVFS.invokeExact(arena.allocateFrom(path.toString()), result);
+            long freeCount = result.getAtIndex(ValueLayout.JAVA_LONG, FREE_INODES_INDEX);
+            // Btrfs reports no total, and CephFS reports -1 as the free count.
+            return status != 0 || result.getAtIndex(ValueLayout.JAVA_LONG, TOTAL_INODES_INDEX) == 0 || freeCount < 0
+                    ? Long.MAX_VALUE
+                    : freeCount;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call statvfs for " + path, failure);
         }
     }
 

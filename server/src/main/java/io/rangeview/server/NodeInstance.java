@@ -46,6 +46,7 @@ import io.rangeview.server.security.NodeNames;
 import io.rangeview.server.security.NodeSecurity;
 import io.rangeview.storage.ChecksummedFile;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.space.VolumeSpace;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TransportOptions;
 import java.io.IOException;
@@ -107,7 +108,7 @@ final class NodeInstance {
         this.clusterIdentity = clusterIdentity;
         this.directory = directory;
         this.featureVersions = featureVersions;
-        this.diskMeter = new DiskMeter(directory.getPath(), directory.getPath().toFile()::getUsableSpace);
+        this.diskMeter = new DiskMeter(directory.getPath(), () -> VolumeSpace.readUsableBytes(directory.getPath()));
     }
 
     StopReason runUntilStopped() {

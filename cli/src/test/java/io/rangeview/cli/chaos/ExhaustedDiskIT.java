@@ -70,7 +70,6 @@ class ExhaustedDiskIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[log of the start on a full disk]")
     void startsOnAVolumeWithoutFreeInodes() throws Exception {
         Path directory = node.getDataDirectory();
         long usedCount;

@@ -56,7 +56,7 @@ public final class DiskReservations {
 
     /** Returns a table whose methods block on the file system, for a program without event loops. */
     public static DiskReservations createBlocking(Path directory) {
-        return new DiskReservations(directory.toFile()::getUsableSpace);
+        return new DiskReservations(() -> VolumeSpace.readUsableBytes(directory));
     }
 
     public synchronized void addStore(Store store) {

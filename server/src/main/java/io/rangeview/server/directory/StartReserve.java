@@ -1,6 +1,7 @@
 package io.rangeview.server.directory;
 
 import io.rangeview.storage.DurableFiles;
+import io.rangeview.storage.space.VolumeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,35 +10,47 @@ import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file that holds the space for opening the stores, each of which writes a manifest and its options, once the volume is full. */
+/** Files that hold the space and the inodes for opening the stores, each of which writes a manifest and its options, once the volume is full. */
 public record StartReserve(Path dataDirectory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StartReserve.class);
     private static final int FILE_BYTES = 8 << 20;
+    private static final int INODE_COUNT = 128;
 
     /** A failure is only logged. */
     public void createFileIfAbsent() {
-        if (Files.exists(getPath())) {
+        if (Files.exists(getPath()) && Files.exists(getInodePath(INODE_COUNT - 1))) {
             return;
         }
         // A file system could compress zeros.
         byte[] content = new byte[FILE_BYTES];
         new SplittableRandom().nextBytes(content);
         try {
+            Files.createDirectories(getInodePath(0).getParent());
+            for (int index = 0; index < INODE_COUNT; index++) {
+                Files.write(getInodePath(index), new byte[0]);
+            }
             DurableFiles.writeFile(getPath(), content);
         } catch (IOException exception) {
             LOGGER.debug("Cannot create {}", getPath(), exception);
         }
     }
 
-    /** Deletes the file if the volume has less free space than it holds. */
+    /** Deletes the files if the volume has less usable space than they hold. */
     public void releaseFileIfNeeded() {
         try {
-            if (dataDirectory.toFile().getUsableSpace() < FILE_BYTES) {
+            if (VolumeSpace.readUsableBytes(dataDirectory) < FILE_BYTES) {
                 Files.deleteIfExists(getPath());
+                for (int index = 0; index < INODE_COUNT; index++) {
+                    Files.deleteIfExists(getInodePath(index));
+                }
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot delete " + getPath() + ": " + exception, exception);
         }
+    }
+
+    private Path getInodePath(int index) {
+        return dataDirectory.resolve("start-reserve-inodes").resolve(Integer.toString(index));
     }
 
     private Path getPath() {
