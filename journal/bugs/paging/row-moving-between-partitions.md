@@ -55,6 +55,16 @@ The simulation's workload `cuts` checks a read of several partitions as one read
 
 ## Cost
 
+Six nodes on one machine of 32 cores took 67,000 updates a second, of which 50,000 moved one of 2,000 rows between four partitions. The table has the ranges of three alternating runs.
+No read failed, and the CPU time of a run did not change. The highest write rate was not measured.
+
+| Read | Wrong before | Wrong after | Median before, ms | Median after | p99 before | p99 after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `IN` of all four partitions | 1,019 of 1,019 | 0 of 673 | 10.0 to 10.6 | 18.5 to 19.2 | 17 | 27 to 28 |
+| `count(*)` | 994 of 1,019 | 0 of 673 | 23.7 to 24.5 | 33.3 to 34.5 | 31 to 33 | 42 to 43 |
+| `IN` of two, `LIMIT 20` | Not checked | Not checked | 4.5 to 4.7 | 7.2 to 10.0 | 8 to 9 | 15 to 21 |
+| One partition, `LIMIT 20` | Not checked | Not checked | 4.3 to 4.7 | 4.5 to 4.9 | 7 to 11 | 8 to 9 |
+
 - A read of one partition, or of a view whose partition key is part of the base key, is unchanged. Each row of a live frame has one or two more bytes.
 - Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes, and needs all its view ranges.
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
