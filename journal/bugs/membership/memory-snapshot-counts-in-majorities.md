@@ -9,7 +9,7 @@ running node. The follower and the third replica elected a leader, and the write
 
 **Fix.** Invariant: a replica counts in a majority only if its machine has run without a gap since it was verified.
 
-- Each Raft batch carries its sender's cluster time. If that, or the node's own corrected time, is 1 s ahead of the monotonic clock, all replicas of the shard become
+- Each Raft batch carries its sender's *running time*, which advances with the monotonic clock and rises to any later one of a peer. If it is 1 s ahead of the recipient's, all replicas of the shard become
   unverified before the batch is handled (`SuspensionDetector`). Every quorum needs a batch from another member, so no vote or commit precedes the check.
 - A node that a peer has seen at a higher sync count of the same start has an old disk, and rejoins as an empty one.
 - A reverted leader could send new entries under indexes and a term that it has used before. So it sends none on a connection before it has checked a batch from there, and drops
@@ -18,6 +18,7 @@ running node. The follower and the third replica elected a leader, and the write
 | Rejected | Why |
 | --- | --- |
 | Treat every gap between two ticks as a revert | `SIGSTOP`, garbage collection and starvation would make a range wait after its leader's death. The monotonic clock continues in those |
+| Compare cluster times, as the first version did | An independent model tester (disks) showed that an NTP step of +1.5 s or -2 s beside a dead node made all ranges wait (`RevertedMachineTest.stepOfTheWallClocksBesideADeathIsNoRevert`) |
 | Use `PauseDetector` | It learns of the pause on another channel, possibly after the election |
 | Allow for a clock's drift during a partition | At the tolerated 12%, a partition of 8 minutes would hide a revert by a minute |
 
@@ -26,14 +27,14 @@ A's state is that of the snapshot, and B's is the same as if A had merely not ru
 
 1. A suspension of the machine has the same gap as a revert. So has a peer whose clock has run fast during a partition. These histories give A and B the same input, so all of them wait for L.
 2. If the hypervisor advances the monotonic clock by the snapshot's age, A's input equals that after `SIGSTOP`. Distrusting it would make every process pause beside a death need an operator.
-3. A gap below 1 s is not told from the error of the cluster times.
+3. A gap below 1 s is not told from drift and message delay.
 4. If all reachable voters are reverted together, their clocks agree, and nothing that they can reach has seen the later history.
 
-Cases 2 to 4 remain until L returns and reports the sync count. Nodes of 0.4.0 send no time, so beside only those the check depends on the clock synchronization.
+Cases 2 to 4 remain until L returns and reports the sync count. Nodes of 0.4.0 send no time, so beside only those a revert is not detected.
 
 **Tests.** `MemorySnapshotTest`, `RevertedMachineTest`. The simulation cannot copy memory, so a process on a copy of the disk stands for the machine's later life, while the original is frozen.
 That process cannot continue a leader's term, so the reuse of an index is tested only by its two guards. The random fault schedule has no reverts, and no real virtual machine was reverted.
 `FastClockTest.clockThatRanFastDuringAPartitionBesideADeadNodeExpiresNoRowEarly` is history 1. It now runs `confirm-disks`, and keeps its assertions and times.
 
 **Cost.** 14 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.
-A forward jump of the cluster time by 1 s, or a returning node whose time is that far ahead, costs the nodes that see it one election. `disk_is_never_restored` turns the time check off.
+So do the peers of a node whose monotonic clock has gained 1 s during a partition, which takes three hours at 100 ppm. `disk_is_never_restored` turns the time check off.

@@ -5,13 +5,12 @@ import io.rangeview.codec.Encodable;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Message;
 import io.rangeview.replication.audit.DiskAudit;
-import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -35,7 +34,7 @@ final class Outbox {
      */
     static final long RECOVERY_TAG = Integer.MAX_VALUE;
 
-    /** The tag of the sender's cluster time in milliseconds, for the {@link SuspensionDetector}. It has the same form, and precedes all groups' messages. */
+    /** The tag of the sender's running time in milliseconds, for the {@link SuspensionDetector}. It has the same form, and precedes all groups' messages. */
     static final long TIME_TAG = RECOVERY_TAG - 1;
 
     /** A batch is sent early instead of growing beyond this, unless a single message is larger. */
@@ -60,7 +59,7 @@ final class Outbox {
 
     private final Transport transport;
     private final DiskAudit audit;
-    private final ClusterClock clock;
+    private final SuspensionDetector suspensionDetector;
     private final DiskStallDetector stallDetector;
     private final IntSupplier metadataEpochSupplier;
     private final CoalescedTask deferredSender;
@@ -72,13 +71,13 @@ final class Outbox {
     Outbox(
             Transport transport,
             DiskAudit audit,
-            ClusterClock clock,
+            SuspensionDetector suspensionDetector,
             DiskStallDetector stallDetector,
             IntSupplier metadataEpochSupplier) {
         this.metadataEpochSupplier = metadataEpochSupplier;
         this.transport = transport;
         this.audit = audit;
-        this.clock = clock;
+        this.suspensionDetector = suspensionDetector;
         this.stallDetector = stallDetector;
         this.deferredSender = new CoalescedTask(
                 transport::runBeforeDeferredWrites, () -> sendPendingBatches(batch -> !batch.isUrgent));
@@ -174,10 +173,10 @@ final class Outbox {
             MessageCodec.writeMessage(
                     new Message.Commit(0, 0), out.writeVarLong(RECOVERY_TAG).writeVarLong(metadataEpoch));
         }
-        if (clock.hasAgreement()) {
-            long timeMillis = Math.max(0, TimeUnit.MICROSECONDS.toMillis(clock.getTimeMicros()));
+        OptionalLong runningMillis = suspensionDetector.getRunningMillis();
+        if (runningMillis.isPresent()) {
             MessageCodec.writeMessage(
-                    new Message.Commit(timeMillis, 0),
+                    new Message.Commit(runningMillis.getAsLong(), 0),
                     out.writeVarLong(TIME_TAG).writeVarLong(0));
         }
         for (GroupMessage groupMessage : batch.messages) {

@@ -81,8 +81,8 @@ public final class RaftHost {
         audit = new DiskAudit(runtime, raftLog);
         stallDetector = new DiskStallDetector(raftLog);
         availability = new NodeAvailability(transport, options.getExclusionTicks());
-        suspensionDetector = new SuspensionDetector(runtime.clusterClock(), this::handleSuspension);
-        outbox = new Outbox(transport, audit, runtime.clusterClock(), stallDetector, () -> recoveryFence.getEpoch());
+        suspensionDetector = new SuspensionDetector(runtime.clock()::getMonotonicNanos, this::handleSuspension);
+        outbox = new Outbox(transport, audit, suspensionDetector, stallDetector, () -> recoveryFence.getEpoch());
         scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
         entryBudget = new EntryBudget(runtime, raftLog);
         context = new HostContext(
@@ -248,7 +248,6 @@ public final class RaftHost {
             outbox.addHeader(senderId);
             scheduler.requestTurn();
         }
-        suspensionDetector.checkOwnTime();
         int senderEpoch = 0;
         while (isAccepted && reader.hasRemaining()) {
             long tag = reader.readVarLong();
@@ -259,24 +258,29 @@ public final class RaftHost {
                 MessageCodec.readMessage(reader);
             } else if (tag == Outbox.TIME_TAG) {
                 reader.readVarInt();
-                long timeMillis = MessageCodec.readMessage(reader).term();
-                suspensionDetector.checkPeerTime(senderId, TimeUnit.MILLISECONDS.toMicros(timeMillis));
+                suspensionDetector.checkPeerTime(
+                        MessageCodec.readMessage(reader).term());
             } else {
                 handleGroupMessage(senderId, senderEpoch, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
             }
         }
         if (isAccepted) {
+            suspensionDetector.recordContact();
             outbox.setChecked(senderId, true);
         }
     }
 
     private void handleSuspension() {
-        if (!context.isDiskNeverRestored()) {
+        if (context.isDiskNeverRestored()) {
+            return;
+        }
+        // Nodes that start together can hear each other before a node with a long running time.
+        if (groups.values().stream().anyMatch(HostedGroup::isVerified)) {
             LOGGER.warn(
                     "This node's clock has missed time, as after a suspension or a revert to a snapshot, so the replicas of shard {} catch up before they count in majorities",
                     runtime.shardIndex());
-            groups.values().forEach(HostedGroup::markUnverified);
         }
+        groups.values().forEach(HostedGroup::markUnverified);
     }
 
     private void handleGroupMessage(long senderId, int senderEpoch, int groupId, ByteReader reader) {
@@ -304,7 +308,6 @@ public final class RaftHost {
             scheduler.requestTurn();
         } else {
             outbox.setChecked(nodeId, false);
-            suspensionDetector.removePeer(nodeId);
         }
         for (HostedGroup group : groups.values()) {
             group.handleReachabilityChange(nodeId, isReachable);
@@ -334,7 +337,6 @@ public final class RaftHost {
 
     private void handleTick() {
         tickNumber++;
-        suspensionDetector.checkOwnTime();
         availability.handleTick();
         if (stallDetector.handleTick()) {
             announceDiskState();

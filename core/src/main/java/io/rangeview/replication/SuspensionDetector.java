@@ -1,67 +1,56 @@
 package io.rangeview.replication;
 
-import io.rangeview.runtime.ClusterClock;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Detects that this node's monotonic clock has missed time. Its machine was then suspended, or reverted to a snapshot that includes memory, and
  * the node cannot tell which. The clock continues while only the process is paused, so that is not detected.
  *
- * <p>Every Raft batch carries its sender's cluster time, so the check precedes each quorum. An offset is a cluster time minus the monotonic clock.
- * A delayed batch only lowers it.
+ * <p>The peers share a <em>running time</em>, which no wall clock affects. It starts at a node's first contact, advances with its monotonic clock, and rises to
+ * each later one that a peer states. That absorbs drift in small steps, and a delayed batch has no effect. Every Raft batch carries it, so the check precedes each quorum.
  */
 final class SuspensionDetector {
-    private static final long MIN_SUSPENSION_MICROS = TimeUnit.SECONDS.toMicros(1);
-    private static final long NO_OFFSET = Long.MIN_VALUE;
+    private static final long MIN_SUSPENSION_MILLIS = TimeUnit.SECONDS.toMillis(1);
 
-    private final ClusterClock clock;
+    private final LongSupplier monotonicNanosSupplier;
     private final Runnable listener;
-    /** The offsets of the peers that are ahead of this node's cluster time, so that one suspension counts once. */
-    private final Long2LongHashMap leadingOffsetsByPeerId = new Long2LongHashMap(NO_OFFSET);
+    private boolean hasContact;
+    /** The running time minus the monotonic clock. */
+    private long offsetMillis;
 
-    private long ownOffsetMicros = NO_OFFSET;
-
-    SuspensionDetector(ClusterClock clock, Runnable listener) {
-        this.clock = clock;
+    SuspensionDetector(LongSupplier monotonicNanosSupplier, Runnable listener) {
+        this.monotonicNanosSupplier = monotonicNanosSupplier;
         this.listener = listener;
     }
 
-    /** Detects a suspension that the clock synchronization has corrected before any batch showed it. */
-    void checkOwnTime() {
-        if (!clock.hasAgreement()) {
-            return;
+    /** Returns nothing before the first contact. */
+    OptionalLong getRunningMillis() {
+        return hasContact ? OptionalLong.of(offsetMillis + getMonotonicMillis()) : OptionalLong.empty();
+    }
+
+    /** Starts the running time after a batch that had none. */
+    void recordContact() {
+        if (!hasContact) {
+            checkPeerTime(0);
         }
-        long offsetMicros = clock.getOffsetMicros() + clock.getUncertaintyMicros();
-        if (offsetMicros == ownOffsetMicros) {
-            return;
+    }
+
+    void checkPeerTime(long runningMillis) {
+        // Both nodes have rounded down. Without the margin, each exchange could advance the time by a millisecond.
+        long peerOffsetMillis = Math.max(0, runningMillis - 1) - getMonotonicMillis();
+        long leadMillis = hasContact ? peerOffsetMillis - offsetMillis : 0;
+        if (leadMillis >= 0) {
+            offsetMillis = peerOffsetMillis;
+            hasContact = true;
         }
-        boolean isSuspended = isAheadOfKnownOffsets(offsetMicros);
-        ownOffsetMicros = offsetMicros;
-        leadingOffsetsByPeerId.values().removeIfLong(peerOffset -> peerOffset - offsetMicros < MIN_SUSPENSION_MICROS);
-        if (isSuspended) {
+        if (leadMillis >= MIN_SUSPENSION_MILLIS) {
             listener.run();
         }
     }
 
-    void checkPeerTime(long peerId, long timeMicros) {
-        long offsetMicros = timeMicros - clock.getMonotonicMicros();
-        if (ownOffsetMicros != NO_OFFSET && offsetMicros - ownOffsetMicros >= MIN_SUSPENSION_MICROS) {
-            boolean isSuspended = isAheadOfKnownOffsets(offsetMicros);
-            leadingOffsetsByPeerId.put(peerId, Math.max(offsetMicros, leadingOffsetsByPeerId.get(peerId)));
-            if (isSuspended) {
-                listener.run();
-            }
-        }
-    }
-
-    void removePeer(long peerId) {
-        leadingOffsetsByPeerId.remove(peerId);
-    }
-
-    private boolean isAheadOfKnownOffsets(long offsetMicros) {
-        return ownOffsetMicros != NO_OFFSET
-                && offsetMicros - leadingOffsetsByPeerId.values().stream().reduce(ownOffsetMicros, Math::max)
-                        >= MIN_SUSPENSION_MICROS;
+    private long getMonotonicMillis() {
+        return Math.floorDiv(monotonicNanosSupplier.getAsLong(), TimeUnit.MILLISECONDS.toNanos(1));
     }
 }

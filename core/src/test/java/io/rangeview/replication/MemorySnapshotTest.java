@@ -2,7 +2,6 @@ package io.rangeview.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.runtime.ClusterClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -119,10 +118,6 @@ final class MemorySnapshotTest {
 
     private static TestCluster createCluster(long seed, int nodeCount) {
         TestCluster cluster = TestCluster.createWithOneGroup(seed, nodeCount);
-        for (TestNode node : cluster.nodes) {
-            ClusterClock clock = node.process.getShard(0).clusterClock();
-            clock.setAgreement(clock.getWallOffsetMicros(), 0, clock.getWallOffsetMicros());
-        }
         cluster.runForMillis(200);
         return cluster;
     }

@@ -73,6 +73,18 @@ final class RevertedMachineTest {
         assertThat(tryWrite(reverted)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_500_000, -2_000_000, 3_600_000_000L})
+    void stepOfTheWallClocksBesideADeathIsNoRevert(long stepMicros) {
+        cluster.writeRows(leader, 1, 1, 10);
+        leader.getProcess().cutPower();
+
+        List.of(reverted, lagging).forEach(machine -> machine.setWallClockOffsetMicros(stepMicros));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(tryWrite(lagging)).as("write after the step").isTrue();
+    }
+
     private boolean tryWrite(Machine machine) {
         return isSuccessful(
                 cluster,
