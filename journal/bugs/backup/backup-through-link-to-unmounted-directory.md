@@ -7,10 +7,10 @@
 **Cause.** `BackupOperations.prepareLocation` compared locations as text, and only with unfinished jobs. So a nightly backup into an empty mount point succeeded too.
 
 **Fix.** An empty directory is refused if any job of the history has used it, unless the request has `--new-location`. `LocationJobs` compares directories by device and inode, which covers links and bind mounts, and absent ones by their names and
-nearest existing ancestors. Another location that hangs counts as different after 2 s. From feature version 7, the history keeps the last job of each of eight locations.
+nearest existing ancestors. It follows dangling links, which its first version did not, as another tester (streams) showed. Another location that hangs counts as different after 2 s. From feature version 7, the history keeps the last job of each of eight locations.
 
 **Rejected.** Real paths miss bind mounts. A list of locations in the metadata would need a new command, and would not know those of 0.4.0.
 
 **Test.** `BackupIT.refusesBackupThroughLinkToUnmountedDirectoryOfArchive` and `refusesBackupIntoUnmountedDirectoryOfEndedBackup`, `JobTransitionsTest.keepsTheLastBackupOfEachLocationInAFullHistory`.
 
-**Cost.** A script that empties its directory needs the option. A path that the cluster has never used is still taken for a new location.
+**Cost.** A script that empties its directory needs the option. A path that the cluster has never used is still taken for a new location. A link that is moved to a new directory needs the option too, because jobs store only the path.

@@ -6,10 +6,12 @@
 
 **Cause.** The archiver never looked at a segment again.
 
-**Fix.** Every two minutes, `SeriesChecker` lists the ranges of the current series or, alternately, of each other one, and finds the last round whose segments all exist. The archiver repeats that round as the newest, so the listed interval
-ends there, also for 0.4.0. The current series continues from it if the replicas still have the images, and otherwise has a gap, which starts a backup.
+**Fix.** Every two minutes, `SeriesChecker` lists the ranges of the current series or, alternately, of each other one, and finds the last round whose segments all exist. It writes a marker for the round after that, and the archiver takes a backup, up to which the series goes on.
+`backup --list` checks the marked range itself, and ends the series there while the file is absent. A restore ignores markers.
 
-**Rejected.** A check in `backup --list` needs a listing for each range of each series within one request. Deleting the later rounds could not be undone if the file is found.
+**Failed attempt.** The first fix repeated the intact round as the newest one. Another tester (streams) put the file back, and its times stayed refused.
+
+**Rejected.** A check in `backup --list` needs a listing for each range of each series within one request.
 
 **Test.** `LostArchiveFileTest`.
 

@@ -140,6 +140,19 @@ class BackupIT {
     }
 
     @Test
+    void refusesBackupIntoTargetOfDanglingLinkOfEndedBackup() throws Exception {
+        Path mountPoint = directory.resolve("volume");
+        Path target = Files.createDirectories(mountPoint.resolve("rangeview"));
+        Path link = Files.createSymbolicLink(directory.resolve("volume-backups"), directory.relativize(target));
+        runCommand("backup", "--to", link).assertSuccess();
+        Files.move(mountPoint, directory.resolve("mounted-volume"));
+        Files.createDirectories(mountPoint);
+
+        runCommand("backup", "--to", target).assertFailure(1, "--new-location");
+        assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
     void refusesBackupThroughLinkToUnmountedDirectoryOfArchive() throws Exception {
         Path location = directory.resolve("mount");
         runCommand("backup", "--to", location, "--continuous").assertSuccess();

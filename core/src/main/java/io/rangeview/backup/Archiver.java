@@ -52,8 +52,8 @@ final class Archiver {
     /** The newest backup that this archiver has considered. */
     private @Nullable String lastBackupName;
 
-    /** The last intact round of a series that has lost a segment. The next cycle makes that series end there. */
-    private @Nullable SeriesWriter rewoundSeries;
+    /** The backup of the current series, if that has lost a segment. It goes on until the next backup, because the file may return. */
+    private @Nullable String incompleteBackupName;
 
     private int cycleCount;
     private int checkCount;
@@ -99,37 +99,18 @@ final class Archiver {
         int checkIndex = checkCount++;
         return checkLocation().thenCompose(sizesByName -> {
             List<String> names = Manifest.listBackupNames(sizesByName);
-            if (names.isEmpty() || rewoundSeries != null) {
+            if (names.isEmpty()) {
                 return CompletableFuture.allOf();
             }
             String name = checkIndex % 2 == 0 && series != null
                     ? series.getBackupName()
                     : names.get(checkIndex / 2 % names.size());
-            return SeriesChecker.checkSeries(driver, name).thenAccept(writer -> rewoundSeries = writer.orElse(null));
+            return SeriesChecker.checkSeries(driver, name).thenAccept(isIncomplete -> {
+                if (isIncomplete && series != null && series.getBackupName().equals(name)) {
+                    incompleteBackupName = name;
+                }
+            });
         });
-    }
-
-    /** The current series then archives its images again, or finds a gap and needs a backup. A series that was pruned has no round. */
-    private CompletableFuture<?> rewindSeries() {
-        SeriesWriter writer = rewoundSeries;
-        if (writer == null) {
-            return completedFuture(true);
-        }
-        rewoundSeries = null;
-        String name = writer.getBackupName();
-        return driver.listRounds(name)
-                .thenCompose(found -> found.rounds().isEmpty()
-                        ? CompletableFuture.allOf()
-                        : writer.rewindSeries(found.rounds().getLast()).thenRun(() -> {
-                            LOGGER.warn(
-                                    "The archive of backup {} at {} has lost a file, and now ends at {}",
-                                    name,
-                                    driver.getOptions().location(),
-                                    Instant.EPOCH.plus(writer.getLastRound().endMicros(), ChronoUnit.MICROS));
-                            if (series != null && series.getBackupName().equals(name)) {
-                                series = writer;
-                            }
-                        }));
     }
 
     private CompletableFuture<Map<String, Long>> checkLocation() {
@@ -142,7 +123,6 @@ final class Archiver {
     private CompletableFuture<Void> runCycle(Map<String, Long> sizesByName) {
         List<String> backupNames = Manifest.listBackupNames(sizesByName);
         return selectSeries(backupNames)
-                .thenCompose(_ -> rewindSeries())
                 .thenCompose(_ -> writeRound())
                 .thenCompose(_ -> switchSeries() ? writeRound() : completedFuture(true))
                 .thenRun(() -> {
@@ -276,7 +256,9 @@ final class Archiver {
     private void requestBackupIfDue(List<String> backupNames) {
         long nowMicros = driver.getClusterTimeMicros();
         boolean isDue = nextSeries == null
-                && (series == null || nowMicros - series.getLastRound().startMicros() >= BACKUP_INTERVAL_MICROS);
+                && (series == null
+                        || series.getBackupName().equals(incompleteBackupName)
+                        || nowMicros - series.getLastRound().startMicros() >= BACKUP_INTERVAL_MICROS);
         List<Job> jobs = listBackupJobs();
         if (cycleCount++ == 0
                 || !isDue

@@ -3,21 +3,26 @@ package io.rangeview.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.format.ArchiveSeries;
-import io.rangeview.backup.format.BackupException;
+import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.OwnerFile;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the last round of one {@link ArchiveSeries} whose segments all exist. It lists one range at a time, and reads no segment. */
 final class SeriesChecker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SeriesChecker.class);
+
     private final Driver driver;
     private final ArchiveSeries series;
 
     /** The last round that is intact in the checked ranges, as an index of the series' rounds; -1 stands for its backup. */
     private int roundIndex;
+
+    /** The range that lacks a segment in the round after {@link #roundIndex}. */
+    private int incompleteRange;
 
     private SeriesChecker(Driver driver, ArchiveSeries series) {
         this.driver = driver;
@@ -25,15 +30,15 @@ final class SeriesChecker {
         this.roundIndex = series.rounds().size() - 1;
     }
 
-    /** Yields a writer at the last intact round, or at the backup, if a later round lacks a segment. */
-    static CompletableFuture<Optional<SeriesWriter>> checkSeries(Driver driver, String backupName) {
+    /** Yields whether a round lacks a segment. The first such round then has a marker. */
+    static CompletableFuture<Boolean> checkSeries(Driver driver, String backupName) {
         return driver.listRounds(backupName)
                 .thenCompose(series -> series.rounds().isEmpty()
-                        ? completedFuture(Optional.empty())
+                        ? completedFuture(false)
                         : new SeriesChecker(driver, series).checkRanges());
     }
 
-    private CompletableFuture<Optional<SeriesWriter>> checkRanges() {
+    private CompletableFuture<Boolean> checkRanges() {
         return readRound(roundIndex)
                 .thenCompose(lastRound -> driver.steps()
                         .runForEach(
@@ -43,8 +48,8 @@ final class SeriesChecker {
                                 1,
                                 range -> checkRange(range, lastRound)))
                 .thenCompose(_ -> roundIndex == series.rounds().size() - 1
-                        ? completedFuture(Optional.empty())
-                        : openWriter().thenApply(Optional::of));
+                        ? completedFuture(false)
+                        : writeMarker().thenApply(_ -> true));
     }
 
     private CompletableFuture<?> checkRange(int range, ArchiveSeries.Round lastRound) {
@@ -64,23 +69,16 @@ final class SeriesChecker {
         return readRound(index)
                 .thenCompose(round -> hasSegments(round, range, fileNames))
                 .thenCompose(isIntact -> {
-                    roundIndex = isIntact ? roundIndex : index - 1;
+                    if (!isIntact) {
+                        roundIndex = index - 1;
+                        incompleteRange = range;
+                    }
                     return bisectRounds(range, fileNames, isIntact ? index : intactIndex);
                 });
     }
 
     private CompletableFuture<Boolean> hasSegments(ArchiveSeries.Round round, int range, Set<String> fileNames) {
-        return driver.steps().runOnWorker(() -> {
-            try {
-                var _ = round.cursors()
-                        .get(range)
-                        .lastSegment()
-                        .listChain(ArchiveSeries.getRangeDirectory(series.backupName(), range), fileNames);
-                return true;
-            } catch (BackupException _) {
-                return false;
-            }
-        });
+        return driver.steps().runOnWorker(() -> round.hasSegments(series.backupName(), range, fileNames));
     }
 
     /** An absent file counts only if the location is still mounted afterwards. */
@@ -91,12 +89,22 @@ final class SeriesChecker {
                         driver.getStorage(), driver.getOptions().location()));
     }
 
-    private CompletableFuture<SeriesWriter> openWriter() {
-        String name = series.backupName();
-        return roundIndex < 0
-                ? driver.readManifest(name).thenApply(manifest -> SeriesWriter.startSeries(driver, name, manifest))
-                : SeriesWriter.resumeSeries(
-                        driver, new ArchiveSeries(name, List.of(series.rounds().get(roundIndex))));
+    private CompletableFuture<?> writeMarker() {
+        var marker =
+                new ArchiveSeries.LossMarker(series.rounds().get(roundIndex + 1).number(), incompleteRange);
+        if (series.lossMarkers().contains(marker)) {
+            return completedFuture(true);
+        }
+        String location = driver.getOptions().location();
+        LOGGER.warn(
+                "A file in {}/{} is missing. The later times of that backup cannot be restored until it is back",
+                location,
+                ArchiveSeries.getRangeDirectory(series.backupName(), incompleteRange));
+        String name = marker.getFileName(series.backupName());
+        var ownerFile = new OwnerFile(driver.getMetadata().identity().clusterId());
+        return driver.steps()
+                .awaitResult(
+                        ownerFile.writeFile(driver.getStorage(), location, name, BackupFile.encodeJson(name, marker)));
     }
 
     private CompletableFuture<ArchiveSeries.Round> readRound(int index) {

@@ -75,12 +75,6 @@ final class SeriesWriter {
                         writeRoles().thenCompose(_ -> writeRoundFile(Math.min(nowMicros, minMicros - 1))));
     }
 
-    /** Repeats this writer's round after {@code newestRound}, so that the series ends there, and continues from there. */
-    CompletableFuture<Void> rewindSeries(ArchiveSeries.RoundName newestRound) {
-        lastRound = new ArchiveSeries.RoundName(newestRound.number(), lastRound.startMicros(), lastRound.endMicros());
-        return writeRoundFile(lastRound.endMicros());
-    }
-
     private Task createCopyTask(int range) {
         return new Task.ArchiveRange(
                 driver.getOptions().location(),

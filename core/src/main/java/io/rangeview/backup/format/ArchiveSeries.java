@@ -2,6 +2,7 @@ package io.rangeview.backup.format;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,8 +13,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rounds oldest first
  */
-public record ArchiveSeries(String backupName, List<RoundName> rounds) {
+public record ArchiveSeries(String backupName, List<RoundName> rounds, List<LossMarker> lossMarkers) {
+    private static final Pattern MARKER_FILE_NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,9})\\.lost");
     private static final Pattern ROUND_FILE_NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.round");
+
+    public ArchiveSeries(String backupName, List<RoundName> rounds) {
+        this(backupName, rounds, List.of());
+    }
+
+    /** The name of a file which states that a check has found the round {@code roundNumber} to be the first that lacks a segment of {@code range}. */
+    public record LossMarker(long roundNumber, int range) {
+        public String getFileName(String backupName) {
+            return getDirectory(backupName) + "/" + roundNumber + "-" + range + ".lost";
+        }
+    }
 
     /**
      * The name of a round, with the interval that it makes restorable. The round has each write that was acknowledged by {@code endMicros}.
@@ -31,7 +44,17 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
      * @param cursors by range index
      * @param roleVersion names the file with the roles and their history, which reaches back beyond the previous round
      */
-    public record Round(List<ArchiveCursor> cursors, long roleVersion) {}
+    public record Round(List<ArchiveCursor> cursors, long roleVersion) {
+        /** Returns whether {@code fileNames}, the listing of the range's directory, has all its segments up to this round. */
+        public boolean hasSegments(String backupName, int range, Set<String> fileNames) {
+            try {
+                var _ = cursors.get(range).lastSegment().listChain(getRangeDirectory(backupName, range), fileNames);
+                return true;
+            } catch (BackupException _) {
+                return false;
+            }
+        }
+    }
 
     public static String getDirectory(String backupName) {
         return "archive/" + backupName;
@@ -64,7 +87,39 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds) {
                                         Long.parseLong(name.group(3))))
                                 .sorted(Comparator.comparingLong(RoundName::number)
                                         .thenComparingLong(RoundName::endMicros))
+                                .toList(),
+                        sizesByName.keySet().stream()
+                                .map(MARKER_FILE_NAME::matcher)
+                                .filter(Matcher::matches)
+                                .map(name ->
+                                        new LossMarker(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))))
+                                .sorted(Comparator.comparingLong(LossMarker::roundNumber)
+                                        .thenComparingInt(LossMarker::range))
                                 .toList()));
+    }
+
+    /** Returns this series up to its first marked round whose segment is still absent. So the rounds return with that file. */
+    public CompletableFuture<ArchiveSeries> excludeIncompleteRounds(BackupStorage storage, String location) {
+        if (lossMarkers.isEmpty()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        LossMarker marker = lossMarkers.getFirst();
+        var remainingSeries = new ArchiveSeries(backupName, rounds, lossMarkers.subList(1, lossMarkers.size()));
+        List<RoundName> earlierRounds = rounds.stream()
+                .filter(round -> round.number() < marker.roundNumber())
+                .toList();
+        if (earlierRounds.size() == rounds.size()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        String name = rounds.get(earlierRounds.size()).getFileName(backupName);
+        return storage.readFile(location, name)
+                .thenCombine(
+                        storage.listFiles(location, getRangeDirectory(backupName, marker.range())),
+                        (file, sizesByName) -> BackupFile.decodeJson(name, file, Round.class)
+                                .hasSegments(backupName, marker.range(), sizesByName.keySet()))
+                .thenCompose(isIntact -> isIntact
+                        ? remainingSeries.excludeIncompleteRounds(storage, location)
+                        : CompletableFuture.completedFuture(new ArchiveSeries(backupName, earlierRounds)));
     }
 
     /** Of the rounds that cover {@code timeMicros} like all later ones, returns that with the lowest end, or null. Ends can fall, as the cluster time

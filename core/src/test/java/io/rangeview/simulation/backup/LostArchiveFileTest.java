@@ -3,10 +3,13 @@ package io.rangeview.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.Manifest;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +35,7 @@ final class LostArchiveFileTest {
     }
 
     @Test
-    void onlyTheTimesBeforeTheLostFileStayListed() {
+    void theTimesAfterALostFileAreNotListedUntilItReturns() {
         ArchiveFixtures.startArchive(cluster);
         cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
         long intactMicros = ArchiveFixtures.markTime(cluster);
@@ -41,23 +44,37 @@ final class LostArchiveFileTest {
         Set<String> intactNames = Set.copyOf(BackupFixtures.getFiles(cluster).keySet());
         cluster.writeRows(cluster.getMachine(0), 20, 2, 10);
         long lostMicros = ArchiveFixtures.markTime(cluster);
-        // The replicas trim the images, so the file cannot be written again.
         cluster.runFor(Duration.ofMinutes(3));
         String lostName = BackupFixtures.getFiles(cluster).keySet().stream()
                 .filter(name -> name.endsWith(".changes") && !intactNames.contains(name))
                 .findFirst()
                 .orElseThrow();
-        BackupFixtures.getFiles(cluster).remove(lostName);
+        byte[] lostFile = BackupFixtures.getFiles(cluster).remove(lostName);
 
         cluster.runFor(Duration.ofMinutes(5));
 
-        String backupName = ArchiveFixtures.listBackupNames(cluster).getFirst();
-        ArchiveSeries series = cluster.waitFor(ArchiveSeries.listRounds(
-                cluster.getCluster().getBackupStorage(), ArchiveFixtures.LOCATION, backupName));
-        assertThat(series.findRound(lostMicros))
+        assertThat(listIntactRounds().findRound(lostMicros))
                 .as("round of a time after the lost file")
                 .isNull();
+        assertThat(listIntactRounds().findRound(intactMicros)).isNotNull();
         assertThat(ArchiveFixtures.runRestore(cluster, intactMicros, "copy").state())
                 .isEqualTo(JobState.DONE);
+
+        BackupFixtures.getFiles(cluster).put(lostName, lostFile);
+
+        assertThat(ArchiveFixtures.runRestore(cluster, lostMicros, "later_copy").failure())
+                .isNull();
+        String nextBackupName = ArchiveFixtures.listBackupNames(cluster).get(1);
+        long nextBackupMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Manifest.parseStartTime(nextBackupName));
+        assertThat(listIntactRounds().findRound(nextBackupMicros))
+                .as("round at the start of the next backup")
+                .isNotNull();
+    }
+
+    private ArchiveSeries listIntactRounds() {
+        var storage = cluster.getCluster().getBackupStorage();
+        String backupName = ArchiveFixtures.listBackupNames(cluster).getFirst();
+        return cluster.waitFor(ArchiveSeries.listRounds(storage, ArchiveFixtures.LOCATION, backupName)
+                .thenCompose(series -> series.excludeIncompleteRounds(storage, ArchiveFixtures.LOCATION)));
     }
 }

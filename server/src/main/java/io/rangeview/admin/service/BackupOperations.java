@@ -110,7 +110,8 @@ final class BackupOperations {
                     HTTP_CONFLICT,
                     location + " is empty, although job "
                             + locationJobs.getLast().id()
-                            + " has backed up to it; mount the location, or if you have emptied it, add --new-location (the field new_location)");
+                            + " has backed up to " + locationJobs.getLast().findUsedLocation()
+                            + ", which is now that directory; mount the location, or if you have emptied it, add --new-location (the field new_location)");
         }
 
         var ownerFile = new OwnerFile(metadataAccess.getLocalCopy().identity().clusterId());
@@ -131,7 +132,10 @@ final class BackupOperations {
     }
 
     BackupList listBackups(BackupRequest request) {
-        RestorableTimes times = readRestorableTimes(parseLocation(request.location()));
+        String location = parseLocation(request.location());
+        var times = new RestorableTimes(readRestorableTimes(location).series().stream()
+                .map(series -> awaitStorage(series.excludeIncompleteRounds(storage, location)))
+                .toList());
         return new BackupList(
                 times.series().stream()
                         .map(ArchiveSeries::backupName)

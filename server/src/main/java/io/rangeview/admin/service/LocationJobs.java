@@ -15,6 +15,8 @@ final class LocationJobs {
     /** The requested location has just answered, so a path that does not answer is on another file system. */
     private static final long COMPARISON_TIMEOUT_SECONDS = 2;
 
+    private static final int MAX_LINK_COUNT = 40;
+
     private LocationJobs() {}
 
     static List<Job> listJobs(List<Job> jobs, String location) {
@@ -48,7 +50,9 @@ final class LocationJobs {
     }
 
     /** A directory below an unmounted mount point does not exist, so its name and its parent identify it. */
-    private static boolean isSameDirectory(Path first, Path second) {
+    private static boolean isSameDirectory(Path firstPath, Path secondPath) {
+        Path first = followLinks(firstPath);
+        Path second = followLinks(secondPath);
         try {
             return Files.isSameFile(first, second);
         } catch (IOException _) {
@@ -58,6 +62,19 @@ final class LocationJobs {
                     && secondParent != null
                     && first.endsWith(second.getFileName())
                     && isSameDirectory(firstParent, secondParent);
+        }
+    }
+
+    /** Unlike {@link Path#toRealPath}, it follows a link whose target does not exist. */
+    private static Path followLinks(Path path) {
+        Path target = path;
+        try {
+            for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
+                target = target.resolveSibling(Files.readSymbolicLink(target));
+            }
+            return target;
+        } catch (IOException _) {
+            return target;
         }
     }
 }
