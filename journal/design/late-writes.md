@@ -46,6 +46,9 @@ A range cannot ask during apply, so it returns a write to one partition to its c
 | Ask just before the refusal | Left 20% of the back-to-back turns refused, because 2/7 of the batch's own latency is lost |
 | Ask with the first contended vote, and keep the last 16 answers | Chosen: 9% |
 
+**A wrong guess:** that an answer stays true. In 1 of 12,000 histories, a range's clock stepped back after the early round, and a concurrent batch then looked old. So a round must follow the last vote, and earlier answers count only
+if no node's offset has changed since. The figures below are from before that change. A write to one partition still trusts its bound for the moment until it is sent again.
+
 The stock Java driver ran on three nodes that shared four cores with it. Three sessions took turns on four rows, with eight pipelined writes in each turn. Each figure is one run of 5 to 8 s.
 
 | Workload | Failed before | After |
@@ -134,5 +137,5 @@ No second model has checked these arguments, and none of these refusals was buil
 
 - A range delete that is itself late shares a row with every write of its partition.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
-- Without the jar, a write with an evicted overtake is still placed by times, and challenged.
+- Without the jar, a write with an evicted overtake is still placed by times, and challenged. If that overtake has changed only other cells, the write can follow a foreign one: 1 of 1,200 histories with lists and evictions.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.

@@ -2,7 +2,7 @@ package io.rangeview.cluster.time;
 
 /**
  * What some nodes have stated about one writer in one round of queries. It assumes nothing about the offsets of their clocks or the
- * writer's, and stays true afterwards, because a later arrival follows the start of the round.
+ * writer's, and stays true until a cluster time steps back, because a later arrival follows the start of the round.
  *
  * @param startMicros at most what any of their clocks has shown from the start of the round on
  * @param clientMicros the highest {@link ArrivalLog#computeClientMicros}

@@ -9,9 +9,7 @@ public interface ArrivalSurvey {
 
     /**
      * Returns {@link ArrivalBound#computeEarliestMicros} for all nodes, or {@code knownMicros} if one does not answer. It never fails.
-     *
-     * @param targetMicros an earlier round suffices if its result exceeds this
+     * It holds for the times that nodes have read before this call, because a cluster time can step back afterwards.
      */
-    CompletableFuture<Long> findEarliestMicros(
-            long writerId, long timestampMicros, long knownMicros, long targetMicros);
+    CompletableFuture<Long> findEarliestMicros(long writerId, long timestampMicros, long knownMicros);
 }

@@ -47,6 +47,9 @@ final class ArrivalSurveyor implements ArrivalSurvey {
     private List<Long> memberIds = List.of();
     private @Nullable Round round;
 
+    /** Of the last round. The cached bounds hold while no node's least offset has changed. */
+    private long lastOffsetSumMicros;
+
     private record Caller(long timestampMicros, long knownMicros, CompletableFuture<Long> result) {
         long computeEarliestMicros(@Nullable ArrayDeque<ArrivalBound> bounds) {
             return bounds == null
@@ -64,6 +67,7 @@ final class ArrivalSurveyor implements ArrivalSurvey {
         final long membersHash = hashMembers();
         final Map<Long, List<Caller>> callersByWriter = new LinkedHashMap<>();
         final Map<Long, ArrivalBound> boundsByWriter = new LinkedHashMap<>();
+        long offsetSumMicros;
         int pendingReplyCount = memberIds.size();
     }
 
@@ -81,15 +85,9 @@ final class ArrivalSurveyor implements ArrivalSurvey {
     }
 
     @Override
-    public CompletableFuture<Long> findEarliestMicros(
-            long writerId, long timestampMicros, long knownMicros, long targetMicros) {
+    public CompletableFuture<Long> findEarliestMicros(long writerId, long timestampMicros, long knownMicros) {
         Caller caller = new Caller(timestampMicros, knownMicros, new CompletableFuture<>());
         runtime.loop().execute(() -> {
-            long cachedMicros = caller.computeEarliestMicros(boundsByWriter.get(writerId));
-            if (cachedMicros > targetMicros) {
-                caller.result().complete(cachedMicros);
-                return;
-            }
             queuedCallersByWriter
                     .computeIfAbsent(writerId, _ -> new ArrayList<>())
                     .add(caller);
@@ -126,7 +124,8 @@ final class ArrivalSurveyor implements ArrivalSurvey {
                         .map(writerId -> log.computeClientMicros(writerId, nowMicros))
                         .toList(),
                 log.computeRetentionMicros(nowMicros),
-                hashMembers());
+                hashMembers(),
+                offsetMicros);
     }
 
     private void startRound() {
@@ -183,6 +182,7 @@ final class ArrivalSurveyor implements ArrivalSurvey {
                             roundTripMicros),
                     ArrivalBound::mergeBound);
         }
+        queryRound.offsetSumMicros += arrivals.offsetMicros();
         if (--queryRound.pendingReplyCount == 0) {
             finishRound(queryRound, queryRound.boundsByWriter);
         }
@@ -190,6 +190,10 @@ final class ArrivalSurveyor implements ArrivalSurvey {
 
     private void finishRound(Round finishedRound, Map<Long, ArrivalBound> newBoundsByWriter) {
         round = null;
+        if (newBoundsByWriter.isEmpty() || finishedRound.offsetSumMicros != lastOffsetSumMicros) {
+            boundsByWriter.clear();
+        }
+        lastOffsetSumMicros = finishedRound.offsetSumMicros;
         newBoundsByWriter.forEach(this::cacheBound);
         finishedRound.callersByWriter.forEach((writerId, callers) -> callers.forEach(
                 caller -> caller.result().complete(caller.computeEarliestMicros(boundsByWriter.get(writerId)))));

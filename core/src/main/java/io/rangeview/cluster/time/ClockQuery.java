@@ -24,7 +24,9 @@ record ClockQuery(List<Long> writerIds) implements ProtobufMessage {
      * The sender's {@link ArrivalLog}, with one of {@code clientMicros} for each writer of the query.
      *
      * @param clusterMicros the sender's time by the least offset that it has had within {@code retentionMicros}
+     * @param offsetMicros that offset
      */
-    record Arrivals(long clusterMicros, List<Long> clientMicros, long retentionMicros, long membersHash)
+    record Arrivals(
+            long clusterMicros, List<Long> clientMicros, long retentionMicros, long membersHash, long offsetMicros)
             implements ProtobufMessage {}
 }

@@ -23,7 +23,7 @@ public record IssueBounds(ArrivalSurvey survey) {
         return sender.apply(write)
                 .exceptionallyCompose(failure -> RequestException.hasCode(
                                 TransactionAttempt.getCause(failure), RequestException.Code.UNBOUNDED_ISSUE)
-                        ? findEarliestMicros(timestamp, Long.MAX_VALUE)
+                        ? findEarliestMicros(timestamp)
                                 .thenCompose(micros -> sender.apply(write.withTimestamp(timestamp.withAttempt(
                                         requireNonNull(timestamp.attempt()).withEarliestMicros(micros)))))
                         : CompletableFuture.failedFuture(failure));
@@ -36,8 +36,7 @@ public record IssueBounds(ArrivalSurvey survey) {
         }
     }
 
-    CompletableFuture<Long> findEarliestMicros(WriteTimestamp timestamp, long targetMicros) {
-        return survey.findEarliestMicros(
-                timestamp.writerId(), timestamp.micros(), timestamp.getEarliestIssueMicros(), targetMicros);
+    CompletableFuture<Long> findEarliestMicros(WriteTimestamp timestamp) {
+        return survey.findEarliestMicros(timestamp.writerId(), timestamp.micros(), timestamp.getEarliestIssueMicros());
     }
 }

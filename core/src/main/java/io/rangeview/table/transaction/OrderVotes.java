@@ -33,8 +33,8 @@ final class OrderVotes {
 
     private long earliestIssueMicros;
 
-    /** The last foreign write for which {@link #earliestIssueMicros} has been raised. */
-    private long surveyedMicros;
+    /** Whether all nodes were asked for {@link #earliestIssueMicros} since the last vote. */
+    private boolean isSurveyed;
 
     /** The last foreign write that a transaction of the same client and a lower rank has met, in any partition. */
     private long reportedMicros;
@@ -56,6 +56,9 @@ final class OrderVotes {
 
     /** An earlier vote still counts for the writes that the part's range may have evicted since. */
     synchronized void addVote(int partIndex, OrderVote vote) {
+        // The vote's times may be from a clock that has stepped back since the survey.
+        earliestIssueMicros = timestamp.getEarliestIssueMicros();
+        isSurveyed = false;
         OrderVote earlier = votesByPart[partIndex];
         votesByPart[partIndex] = new OrderVote(
                 vote.flags() | (vote.hasFlag(OrderVote.HAS_EVICTED_SUCCESSOR) ? earlier.flags() : 0),
@@ -79,10 +82,9 @@ final class OrderVotes {
 
     /** Asks all nodes if the transaction would wait or be refused for a foreign write that may have preceded its issue. */
     CompletableFuture<Void> raiseIssueBound() {
-        long foreignMicros = takeSurveyTarget();
-        return foreignMicros == 0
+        return !startSurvey()
                 ? CompletableFuture.completedFuture(null)
-                : issueBounds.findEarliestMicros(timestamp, foreignMicros).thenAccept(this::addIssueBound);
+                : issueBounds.findEarliestMicros(timestamp).thenAccept(this::addIssueBound);
     }
 
     /** A bound is less exact the later it is measured, so a batch that may become late asks with its first vote, and does not wait. */
@@ -93,7 +95,7 @@ final class OrderVotes {
         }
         long foreignMicros = Math.max(order.foreignMicros(), order.conditionMicros());
         if (foreignMicros < startMicros && foreignMicros > startMicros - MAX_PREFETCH_AGE_MICROS && startPrefetch()) {
-            var _ = issueBounds.findEarliestMicros(timestamp, foreignMicros).thenAccept(this::addIssueBound);
+            var _ = issueBounds.findEarliestMicros(timestamp);
         }
     }
 
@@ -103,22 +105,19 @@ final class OrderVotes {
         return isFirst;
     }
 
-    private synchronized long takeSurveyTarget() {
+    private synchronized boolean startSurvey() {
         boolean isLate = hasFlag(OrderVote.IS_LATE);
         boolean mayInherit = reportedMicros >= earliestIssueMicros
                 && Arrays.stream(votesByPart).anyMatch(vote -> vote.pendingParts() == OwnParts.UNRESOLVED);
-        if (!isLate && !mayInherit) {
-            return 0;
+        if (isSurveyed || (!isLate && !mayInherit)) {
+            return false;
         }
-        long targetMicros = LongStream.of(
+        isSurveyed = LongStream.of(
                         mayInherit ? reportedMicros : 0,
                         isLate ? findForeignMicros(new BitSet(0)) : 0,
                         isLate ? findForeignMicros(selectOmittedParts()) : 0)
-                .filter(micros -> micros >= earliestIssueMicros && micros > surveyedMicros && micros < startMicros)
-                .max()
-                .orElse(0);
-        surveyedMicros = Math.max(surveyedMicros, targetMicros);
-        return targetMicros;
+                .anyMatch(micros -> micros >= earliestIssueMicros && micros < startMicros);
+        return isSurveyed;
     }
 
     private synchronized void addIssueBound(long micros) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.table.transaction.PipelineHistory.Feature;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -72,6 +73,33 @@ final class PipelinedHistoryTest {
                 .isEmpty();
     }
 
+    /** In this seed, a range's clock steps back between a late batch's first vote and its last. */
+    @Test
+    void issueBoundDoesNotOutlastAStepOfAClock() {
+        PipelineHistory history = new PipelineHistory(
+                1598,
+                FeatureVersions.SUPPORTED.latest(),
+                parseFeatures("BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW"));
+
+        assertThat(history.hasSerialOrder())
+                .as("whether %s has a serial order", history)
+                .isTrue();
+    }
+
+    /** In this seed, the evicted overtake has changed another cell of the row, so no stamp shows it. */
+    @Test
+    @ExpectedFailure(message = "[whether the history has a serial order]")
+    void appendOfAStockDriverPrecedesWhatFollowedItsEvictedOvertake() {
+        PipelineHistory history = new PipelineHistory(
+                1084,
+                FeatureVersions.SUPPORTED.latest(),
+                parseFeatures("BATCHES SINGLES OTHER_CLIENTS STOCK_DRIVER LISTS EVICTION"));
+
+        assertThat(history.hasSerialOrder())
+                .as("whether the history has a serial order")
+                .isTrue();
+    }
+
     @Test
     void searchRejectsTheRulesOfFeatureVersion6() {
         assertThat(runHistories(FeatureVersions.COUNTERS, "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES SKEW")
@@ -79,9 +107,12 @@ final class PipelinedHistoryTest {
                 .isFalse();
     }
 
+    private static Set<Feature> parseFeatures(String featureNames) {
+        return Arrays.stream(featureNames.split(" ")).map(Feature::valueOf).collect(Collectors.toSet());
+    }
+
     private static Stream<PipelineHistory> runHistories(int featureVersion, String featureNames) {
-        Set<Feature> features =
-                Arrays.stream(featureNames.split(" ")).map(Feature::valueOf).collect(Collectors.toSet());
+        Set<Feature> features = parseFeatures(featureNames);
         return IntStream.range(0, features.contains(Feature.EVICTION) ? SEED_COUNT / EVICTION_COST : SEED_COUNT)
                 .mapToObj(seed -> new PipelineHistory(seed, featureVersion, features));
     }
