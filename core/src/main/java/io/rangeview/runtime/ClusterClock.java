@@ -43,6 +43,7 @@ public final class ClusterClock {
             () -> CompletableFuture.completedFuture(OptionalLong.empty());
     private volatile LongConsumer failureListener = _ -> {};
     private volatile @Nullable Agreement agreement;
+    private volatile long confirmedUntilMicros = Long.MAX_VALUE;
 
     /** The cluster time and the local wall clock, each minus the monotonic clock, when the majority was asked. */
     private record Agreement(
@@ -85,7 +86,7 @@ public final class ClusterClock {
 
     /**
      * Returns the time that decides expiries: {@link #getTimeMicros}, or the start of a later second that this node or a peer has
-     * already used. Every later message of this node carries that second.
+     * already used. Every later message of this node carries that second, unless only an unconfirmed clock has reached it.
      */
     public long getCausalTimeMicros() {
         long timeMicros = getTimeMicros();
@@ -93,13 +94,25 @@ public final class ClusterClock {
         return Math.max(timeMicros, TimeUnit.SECONDS.toMicros(reachedSeconds.getSeconds()));
     }
 
+    /** Returns whether only this node's unconfirmed clock has reached the second of {@link #getCausalTimeMicros}. */
+    public boolean isSecondUnconfirmed() {
+        return getCausalSeconds() > getReachedSeconds();
+    }
+
     /** Makes all later messages of this node carry the current second. */
     public void reachCurrentSecond() {
         reachSecondOf(getTimeMicros());
     }
 
+    /** Lets this node's own time raise {@link #getReachedSeconds} only until the monotonic clock shows {@code monotonicMicros}. */
+    public void setConfirmedUntil(long monotonicMicros) {
+        confirmedUntilMicros = monotonicMicros;
+    }
+
     private void reachSecondOf(long timeMicros) {
-        long seconds = TimeUnit.MICROSECONDS.toSeconds(timeMicros);
+        long offsetMicros = getOffsetMicros();
+        long seconds = TimeUnit.MICROSECONDS.toSeconds(
+                offsetMicros + Math.min(timeMicros - offsetMicros, confirmedUntilMicros));
         long lastSeconds = reachedSeconds.getSeconds();
         if (hasAgreement() && (lastSeconds < seconds || lastSeconds > ReachedSeconds.computeMaxSeconds(timeMicros))) {
             reachedSeconds.addSeconds(seconds, this);
@@ -119,6 +132,13 @@ public final class ClusterClock {
     /** Returns the second that the messages of {@code monotonicNanos} carried, unless that time is too long ago. */
     public OptionalLong findReachedSecondsAt(long monotonicNanos) {
         return reachedSeconds.findSecondsAt(monotonicNanos);
+    }
+
+    /** Returns whether the time is certain, and another node's time of {@code seconds} is not too far ahead of it to agree. */
+    public boolean agreesWith(long seconds) {
+        return isSynchronized()
+                && getUncertaintyMicros() == 0
+                && seconds <= ReachedSeconds.computeMaxSeconds(getTimeMicros());
     }
 
     /** Takes a peer's {@link #getReachedSeconds}, unless that disagrees with this clock. */

@@ -43,6 +43,7 @@ public final class ClockSynchronizer {
     private final Transport transport;
     private final RpcChannel<ClockQuery> channel;
     private final PauseDetector pauseDetector;
+    private final StallGuard stallGuard;
     private final ArrivalSurveyor arrivalSurveyor;
     private final DriftMeter driftMeter = new DriftMeter();
     private Set<Long> voterIds = Set.of();
@@ -77,6 +78,7 @@ public final class ClockSynchronizer {
         this.channel = new RpcChannel<>(runtime, transport, Channel.CLOCK);
         this.pauseDetector = new PauseDetector(runtime, transport, channel, this::handlePause);
         this.arrivalSurveyor = new ArrivalSurveyor(runtime, transport, channel);
+        this.stallGuard = new StallGuard(clock, transport, channel);
         this.round = new Round();
     }
 
@@ -120,6 +122,7 @@ public final class ClockSynchronizer {
 
     private void handleTick() {
         pauseDetector.handleTick();
+        stallGuard.handleTick(voterCount > 1);
         if (clock.hasSteppedSince(round.wallOffsetMicros) || !(round.isUrgent || clock.isSynchronized())) {
             startRound();
         } else if (!round.unaskedPeerIds.isEmpty()) {

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,6 +43,8 @@ public record BaseReader(
         Supplier<ClusterMetadata> metadata) {
     /** How many rows {@link #mayMeetExpiry} reads, besides one for each key range. */
     private static final int MAX_PROBED_ROWS = 1000;
+
+    private static final long UNCONFIRMED_CLOCK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** @param result null if the read must start again: a write has passed a batch for which it did not wait, or it has met an expiry */
     private record ReadOutcome(
@@ -187,12 +190,21 @@ public record BaseReader(
             }
             ReadOutcome rows = outcome.value();
             if (rows != null && rows.result() == null) {
-                readBase(replica, request, deadlineNanos, callback);
+                restartRead(() -> readBase(replica, request, deadlineNanos, callback));
             } else {
                 replica.confirmNoMissedUpdate(
                         isComplete -> callback.accept(finishRead(replica, request, rows, isComplete)));
             }
         });
+    }
+
+    /** While the clock awaits its confirmation, a read would meet the same expiry again at once. */
+    private void restartRead(Runnable reader) {
+        if (runtime.clusterClock().isSecondUnconfirmed()) {
+            runtime.loop().schedule(UNCONFIRMED_CLOCK_DELAY_NANOS, reader);
+        } else {
+            reader.run();
+        }
     }
 
     /**

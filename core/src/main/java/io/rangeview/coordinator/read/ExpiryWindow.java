@@ -12,11 +12,9 @@ import io.rangeview.runtime.ClusterClock;
 record ExpiryWindow(long provenSeconds, long nowSeconds) {
     /** Call this before the read confirms its freshness. Clocks that disagree leave the decision to the time of {@code request}. */
     static ExpiryWindow create(ClusterClock clock, ReadRequest request) {
-        long seconds = clock.getCausalSeconds();
-        return request.uncertaintySeconds() == 0
-                        && clock.isSynchronized()
-                        && clock.getUncertaintyMicros() == 0
-                        && request.nowSeconds() <= seconds
+        clock.reachCurrentSecond();
+        long seconds = clock.getReachedSeconds();
+        return request.uncertaintySeconds() == 0 && clock.agreesWith(request.nowSeconds())
                 ? new ExpiryWindow(seconds, seconds)
                 : new ExpiryWindow(Long.MAX_VALUE, request.nowSeconds());
     }

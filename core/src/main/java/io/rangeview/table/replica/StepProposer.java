@@ -44,7 +44,7 @@ final class StepProposer {
 
     /** Alternates between expiry and a sweep if both are due. */
     private boolean startCleanupStep(Runnable completion) {
-        if (!replica.getProposer().canPropose()) {
+        if (!replica.getProposer().canProposeCleanup()) {
             return false;
         }
         boolean isExpiryDue = isExpiryDue();

@@ -569,6 +569,11 @@ public final class WriteProposer {
         return environment.runtime().clusterClock().getCausalTimeMicros();
     }
 
+    /** A clock that may be ahead must not remove values. */
+    boolean canProposeCleanup() {
+        return canPropose() && !environment.runtime().clusterClock().isSecondUnconfirmed();
+    }
+
     private boolean isClockSynchronized() {
         return environment.runtime().clusterClock().isSynchronized();
     }

@@ -77,6 +77,9 @@ record ProofRequirement(
         OptionalLong carriedSeconds = proof == null
                 ? OptionalLong.empty()
                 : runtime.clusterClock().findReachedSecondsAt(proof.monotonicNanos());
+        if (carriedSeconds.isPresent() && runtime.clusterClock().agreesWith(arrivalSeconds)) {
+            return carriedSeconds.getAsLong();
+        }
         long proofSeconds = carriedSeconds.orElseGet(() -> TimeUnit.MICROSECONDS.toSeconds(computeProofMicros(status)));
         return isProvenAfterArrival(status) ? Math.max(proofSeconds, arrivalSeconds) : proofSeconds;
     }

@@ -183,6 +183,40 @@ final class LeaseRenewalTest {
                 .isFalse();
     }
 
+    /** The clocks jump, or have drifted while their process was stopped. */
+    @ParameterizedTest(name = "readsView = {0}")
+    @ValueSource(booleans = {false, true})
+    void oneFastNodeExpiresNoLeaseEarlyOnTheOthers(boolean readsView) {
+        int leaderIndex = cluster.findLeaderIndex();
+        int fastIndex = (leaderIndex + 1) % 3;
+        Table table = readsView ? VIEW : Shipments.TABLE;
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        cluster.getMachine(fastIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(1800));
+        var _ = cluster.startScan(fastIndex, table);
+        cluster.runFor(Duration.ofMillis(400));
+
+        assertThat(cluster.countRows(leaderIndex, table)).as("live leases").isOne();
+        assertThat(renewLease(leaderIndex)).isTrue();
+    }
+
+    @Test
+    void fastLeaderRemovesNoLeaseEarly() {
+        int leaderIndex = cluster.findLeaderIndex();
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        // The slow link delays the vote that corrects its time.
+        cluster.getCluster()
+                .getNetwork()
+                .setSlowLink(cluster.getMachine(leaderIndex).getAddress(), TimeUnit.MILLISECONDS.toNanos(200), 0);
+        cluster.getMachine(leaderIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(1800));
+        cluster.runFor(Duration.ofMillis(400));
+
+        assertThat(cluster.countRows((leaderIndex + 1) % 3, Shipments.TABLE))
+                .as("live leases")
+                .isOne();
+    }
+
     /** Each node's clocks stop for up to 0.9 s, which no peer takes for a pause. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})

@@ -57,7 +57,7 @@ final class ExpiryClients {
         }
 
         void checkRenewal() {
-            if (cluster.getClockFaults().getAllowedErrorMicros() <= ClusterClock.TOLERANCE_MICROS / 2) {
+            if (cluster.getClockFaults().getAllowedErrorMicros() <= ClusterClock.TOLERANCE_MICROS) {
                 checkAnswer(!(wasHidden && isRenewed), "renewed a lease that a read found expired");
             }
         }
