@@ -9,6 +9,6 @@
 **Fix.** A mapped address keeps its prefix, a zero-length value of a type that becomes a string is the empty string, and `0s` is `0s`. A zero-length number or timestamp stays null, because its Connect schema has no other value for it. A record key with one, which equalled that of the static row,
 gets the further field `rangeview_zero_length`. Only such keys have it, so every other key keeps its bytes and its Kafka partition. A substitute value would have collided with a real one.
 
-**Cost.** Such a row's key changes once. A zero-length value inside a tuple or user type of a key still equals a null there.
+**Cost.** Such a row's key changes once. **Still open:** in a record's value, and inside a tuple or user type of a key, a zero-length number or timestamp equals a null.
 
-**Test.** `ValueConverterTest`, and `ConnectorIT.aRowWithAZeroLengthClusteringValueHasAnotherKeyThanTheStaticRow`, which replaces an expected failure that asked for a substitute value.
+**Test.** `ValueConverterTest`, and `ConnectorIT.aRowWithAZeroLengthClusteringValueHasAnotherKeyThanTheStaticRow`. The former has an expected failure for values.

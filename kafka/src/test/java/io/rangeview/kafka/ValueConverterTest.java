@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
+import io.rangeview.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,15 @@ final class ValueConverterTest {
         assertThat(convertValue(DataTypes.INET, "")).isEqualTo("");
         assertThat(convertValue(DataTypes.DURATION, "")).isEqualTo("");
         assertThat(convertValue(DataTypes.DURATION, "000000")).isEqualTo("0s");
+    }
+
+    /** A record's key names such a column, and its value does not. */
+    @Test
+    @ExpectedFailure(message = "[zero-length timestamp]")
+    void keepsAZeroLengthTimestampApartFromNull() {
+        assertThat(convertValue(DataTypes.TIMESTAMP, ""))
+                .as("zero-length timestamp")
+                .isNotNull();
     }
 
     private static Object convertValue(DataType type, String hex) {

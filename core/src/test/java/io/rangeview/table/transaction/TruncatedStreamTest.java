@@ -64,8 +64,13 @@ final class TruncatedStreamTest {
         int streamId = ChangeStreams.getStreamId(
                 streams.get(1).getSchema(), streams.get(1).getTable());
         assertThat(loadState().getSchema().isTruncationDeferred(streamId)).isTrue();
+        int newTableId = streams.get(1).getTable().id();
+        assertThat(loadState().getDeferredTruncations().findTruncation(streamId, newTableId))
+                .isNotNull();
         ranges.deliverAll();
         assertThat(loadState().getSchema().isTruncationDeferred(streamId)).isFalse();
+        assertThat(loadState().getDeferredTruncations().findTruncation(streamId, newTableId))
+                .isNull();
     }
 
     private RangeState loadState() {
