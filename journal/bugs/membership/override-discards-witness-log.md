@@ -19,6 +19,9 @@ The admin API answers 425 until the survivor has synced the copy, and `recover-r
 **Limits.** If the witness's log has reached its size limit and dropped entries that the survivor lacks, the later ones are not applied either: that would give rows that never
 existed, under a schema that may be missing. The survivor logs it. A witness that runs 0.4.0 sends nothing, and the override waits 15 s for it.
 
+**Follow-up.** An independent model tester (disks) lost 3,400 of 4,000 rows within 10 s of the survivor's start. The wait was skipped for an unreachable survivor, and a node that replays its log counts as that.
+Only the survivor's own status now ends the wait. Without `--keep`, it must also have opened the range, and reach each other live member.
+
 **Tests.** `OverrideBesideWitnessTest`, `RangeOverrideTest`.
 
 **Cost.** The override waits for the copy, and at least a second after the survivor's start. A survivor with a full disk needs space first. Members of such a range exchange two small messages a second.

@@ -16,6 +16,9 @@ The first version also counted new roles and grants, whose loss gives nobody acc
 
 **Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
 
+**Open.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
+No fix was tried. A node that has changed roles since a recovery should refuse one from another branch.
+
 **Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`.
 
 **Cost.** One more number in the metadata. A recovered metadata file has format version 3 once a role has changed. Changes before `upgrade --finalize` are not counted.

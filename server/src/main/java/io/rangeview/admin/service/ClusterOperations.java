@@ -107,7 +107,7 @@ final class ClusterOperations {
                         listMembersAt(metadata, survivorAddress), candidate -> node.isReachable(candidate.getId()))
                 .getId();
         RangePlacement placement = metadata.ranges().get((int) range);
-        checkSurvivorHasLatestLog((int) range, placement, survivorId);
+        checkSurvivorHasLatestLog((int) range, placement, survivorId, isForced);
         int epoch = placement.epoch();
         metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
         return new MessageResponse(
@@ -124,20 +124,30 @@ final class ClusterOperations {
     }
 
     /** The override deletes the logs of the other members, which can hold acknowledged writes that the survivor lacks. */
-    private void checkSurvivorHasLatestLog(int range, RangePlacement placement, long survivorId) {
-        boolean hasOtherLiveMember = Stream.concat(
-                        placement.getVoters().stream(), placement.getVotersAfterMove().stream())
-                .anyMatch(nodeId -> nodeId != survivorId && node.isReachable(nodeId));
-        if (!hasOtherLiveMember || !node.isReachable(survivorId)) {
-            return;
+    private void checkSurvivorHasLatestLog(int range, RangePlacement placement, long survivorId, boolean isForced) {
+        // A node that replays its log answers with its status, although it does not count as reachable.
+        Map<Long, NodeStatus> statuses = collectStatuses();
+        NodeStatus status = statuses.get(survivorId);
+        if (status == null && !node.isReachable(survivorId)) {
+            throw new AdminException(HTTP_CONFLICT, "node " + survivorId + " is not a reachable replica of range " + range);
         }
-        NodeStatus status = collectStatuses().get(survivorId);
-        if (status == null
-                || status.quorums().stream()
-                        .anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
-            throw new AdminException(
-                    AdminException.HTTP_TOO_EARLY,
-                    "the survivor of range " + range + " is copying the log of another live member");
+        List<Long> otherLiveIds = Stream.concat(placement.getVoters().stream(), placement.getVotersAfterMove().stream())
+                .filter(nodeId -> nodeId != survivorId && statuses.containsKey(nodeId))
+                .toList();
+        String cause = null;
+        if (status == null) {
+            cause = "has not sent its status";
+        } else if (status.quorums().stream().anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
+            cause = "is copying the log of another live member";
+        } else if (!isForced && !otherLiveIds.isEmpty() && placement.isHeldBy(survivorId)) {
+            if (status.replicas().stream().noneMatch(replica -> replica.range() == range)) {
+                cause = "has not opened it yet";
+            } else if (!Collections.disjoint(status.unreachableNodeIds(), otherLiveIds)) {
+                cause = "does not reach another live member, whose log may have later writes";
+            }
+        }
+        if (cause != null) {
+            throw new AdminException(AdminException.HTTP_TOO_EARLY, "the survivor of range " + range + " " + cause);
         }
     }
 

@@ -56,6 +56,7 @@ import java.util.function.Consumer;
 /** Node 1 of a healthy cluster with nodes 1 to 3, two ranges that node 1 leads, and the view {@code ks.by_driver}. */
 final class FakeNode implements AdministeredNode, MetadataService {
     volatile long warmingNodeId;
+    volatile List<Long> replayingNodeIds = List.of();
     static final int VIEW_ID = 2;
     static final ClusterIdentity IDENTITY = new ClusterIdentity(new UUID(1, 2), "test", 2, 1, 3);
 
@@ -265,7 +266,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
 
     @Override
     public boolean isReachable(long nodeId) {
-        return statuses.containsKey(nodeId);
+        return statuses.containsKey(nodeId) && !replayingNodeIds.contains(nodeId);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.rangeview.admin.service;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +17,17 @@ final class RangeOverrideTest {
     private final ClusterOperations operations = new ClusterOperations(node, new MetadataAccess(node));
 
     @Test
-    void waitsWhileTheSurvivorCopiesTheLogOfThatRange() {
+    void waitsUntilTheSurvivorHasOpenedTheRange() {
+        node.statuses.put(2L, FakeNode.createStatus(2, List.of(), List.of(), List.of()));
+
+        assertThatThrownBy(() -> operations.overrideRange(1, "127.0.0.2", false))
+                .hasFieldOrPropertyWithValue("statusCode", AdminException.HTTP_TOO_EARLY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsWhileTheSurvivorCopiesTheLogOfThatRange(boolean areNodesReplaying) {
+        node.replayingNodeIds = areNodesReplaying ? List.of(1L, 2L, 3L) : List.of();
         NodeStatus status = node.statuses.get(2L);
         var quorum = new QuorumStatus(1, true, List.of(), null, List.of(), true);
         node.statuses.put(2L, FakeNode.createStatus(2, status.replicas(), List.of(quorum), status.views()));
