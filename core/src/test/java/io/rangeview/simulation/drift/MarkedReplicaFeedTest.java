@@ -39,11 +39,17 @@ final class MarkedReplicaFeedTest {
         for (Machine machine : List.of(leader, findReplica(cluster, 0, 1))) {
             SimulatedDisk disk = machine.getDisk();
             DriftInjector.damageRows(
-                    disk.getBaseStore(), disk.getViewStore(), machine.getMetadata(), Shipments.TABLE, DriftKind.MISSING, 1);
+                    disk.getBaseStore(),
+                    disk.getViewStore(),
+                    machine.getMetadata(),
+                    Shipments.TABLE,
+                    DriftKind.MISSING,
+                    1);
         }
         submitCommand(
                 cluster,
-                new MetadataCommand.StartJob(new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 0, true)));
+                new MetadataCommand.StartJob(
+                        new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 0, true)));
         cluster.runFor(Duration.ofSeconds(30));
         findReplica(cluster, 0, 2).stop();
         cluster.runFor(Duration.ofSeconds(2));

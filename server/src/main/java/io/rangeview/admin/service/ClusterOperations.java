@@ -129,7 +129,8 @@ final class ClusterOperations {
         Map<Long, NodeStatus> statuses = collectStatuses();
         NodeStatus status = statuses.get(survivorId);
         if (status == null && !node.isReachable(survivorId)) {
-            throw new AdminException(HTTP_CONFLICT, "node " + survivorId + " is not a reachable replica of range " + range);
+            throw new AdminException(
+                    HTTP_CONFLICT, "node " + survivorId + " is not a reachable replica of range " + range);
         }
         List<Long> otherLiveIds = Stream.concat(placement.getVoters().stream(), placement.getVotersAfterMove().stream())
                 .filter(nodeId -> nodeId != survivorId && statuses.containsKey(nodeId))
@@ -137,7 +138,8 @@ final class ClusterOperations {
         String cause = null;
         if (status == null) {
             cause = "has not sent its status";
-        } else if (status.quorums().stream().anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
+        } else if (status.quorums().stream()
+                .anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
             cause = "is copying the log of another live member";
         } else if (!isForced && !otherLiveIds.isEmpty() && placement.isHeldBy(survivorId)) {
             if (status.replicas().stream().noneMatch(replica -> replica.range() == range)) {
