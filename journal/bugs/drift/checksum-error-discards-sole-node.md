@@ -6,7 +6,7 @@
 
 **Cause.** Only [read errors](metadata-read-error-discards-sole-node.md) asked whether another member exists.
 
-**Fix.** `SoleNodeRepair` runs before the start. It writes a damaged `identity` again if the metadata lists exactly one member, at this address. It moves a damaged `metadata` to `damaged-metadata` if no peer
+**Fix.** `SoleNodeRepair` runs before the start. It writes a damaged or deleted `identity` again if the metadata lists exactly one member, at this address. It moves a damaged `metadata` to `damaged-metadata` if no peer
 is recorded. The node then continues as without that file: it replays its log, or waits with its rows in place if that is trimmed.
 
 **Limit.** If both files are damaged, nothing shows that the node was alone, and it sets its data aside.

@@ -19,22 +19,21 @@ running node. The follower and the third replica elected a leader, and the write
 | --- | --- |
 | Treat every gap between two ticks as a revert | `SIGSTOP`, garbage collection and starvation would make a range wait after its leader's death. The monotonic clock continues in those |
 | Compare cluster times, as the first version did | An independent model tester (disks) showed that an NTP step of +1.5 s or -2 s beside a dead node made all ranges wait (`RevertedMachineTest.stepOfTheWallClocksBesideADeathIsNoRevert`) |
+| Allow for no drift | One fast clock, a partition and a death then needed an operator, and `FastClockTest` passed only with `confirm-disks`. That test is restored |
 | Use `PauseDetector` | It learns of the pause on another channel, possibly after the election |
-| Allow for a clock's drift during a partition | At the tolerated 12%, a partition of 8 minutes would hide a revert by a minute |
 
 **What no node can detect.** Let A be the reverted node, L the only other holder of its later promises, and B the remaining voter. L is unreachable, and B has received no Raft batch that A sent after the snapshot.
 A's state is that of the snapshot, and B's is the same as if A had merely not run. So the only evidence is the gap, and a rule can only choose which gaps to distrust.
 
-1. A suspension of the machine has the same gap as a revert. So has a peer whose clock has run fast during a partition. These histories give A and B the same input, so all of them wait for L.
+1. A suspension of the machine has the same gap as a revert. Both give A and B the same input, so both wait for L.
 2. If the hypervisor advances the monotonic clock by the snapshot's age, A's input equals that after `SIGSTOP`. Distrusting it would make every process pause beside a death need an operator.
-3. A gap below 1 s is not told from drift and message delay.
+3. A gap below 1 s is not told from drift and message delay. Nor is one below an eighth of the time for which A has heard no peer, since a clock can run that much too fast. So eight minutes of complete isolation hide a revert by one minute.
 4. If all reachable voters are reverted together, their clocks agree, and nothing that they can reach has seen the later history.
 
 Cases 2 to 4 remain until L returns and reports the sync count. Nodes of 0.4.0 send no time, so beside only those a revert is not detected.
 
 **Tests.** `MemorySnapshotTest`, `RevertedMachineTest`. The simulation cannot copy memory, so a process on a copy of the disk stands for the machine's later life, while the original is frozen.
 That process cannot continue a leader's term, so the reuse of an index is tested only by its two guards. The random fault schedule has no reverts, and no real virtual machine was reverted.
-`FastClockTest.clockThatRanFastDuringAPartitionBesideADeadNodeExpiresNoRowEarly` is history 1. It now runs `confirm-disks`, and keeps its assertions and times.
 
 **Cost.** 14 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.
-So do the peers of a node whose monotonic clock has gained 1 s during a partition, which takes three hours at 100 ppm. `disk_is_never_restored` turns the time check off.
+So do the connected peers of a node whose monotonic clock has gained 1 s during a partition, which takes three hours at 100 ppm. `disk_is_never_restored` turns the time check off.

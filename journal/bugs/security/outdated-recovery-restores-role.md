@@ -16,8 +16,8 @@ The first version also counted new roles and grants, whose loss gives nobody acc
 
 **Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
 
-**Open.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
-No fix was tried. A node that has changed roles since a recovery should refuse one from another branch.
+**Follow-up.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
+A node that has revoked access since a recovery now refuses one from another branch (`secondRecoveryUndoesNoDropThatFollowedTheFirst`). If each survivor has a revocation that the other lacks, one must be emptied.
 
 **Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`.
 

@@ -14,9 +14,13 @@ import java.util.function.LongSupplier;
 final class SuspensionDetector {
     private static final long MIN_SUSPENSION_MILLIS = TimeUnit.SECONDS.toMillis(1);
 
+    /** Linux lets a time daemon change a clock's rate by about a tenth. */
+    private static final int MAX_RATE_ERROR_DIVISOR = 8;
+
     private final LongSupplier monotonicNanosSupplier;
     private final Runnable listener;
     private boolean hasContact;
+    private long lastContactMillis;
     /** The running time minus the monotonic clock. */
     private long offsetMillis;
 
@@ -38,14 +42,18 @@ final class SuspensionDetector {
     }
 
     void checkPeerTime(long runningMillis) {
+        long nowMillis = getMonotonicMillis();
         // Both nodes have rounded down. Without the margin, each exchange could advance the time by a millisecond.
-        long peerOffsetMillis = Math.max(0, runningMillis - 1) - getMonotonicMillis();
+        long peerOffsetMillis = Math.max(0, runningMillis - 1) - nowMillis;
         long leadMillis = hasContact ? peerOffsetMillis - offsetMillis : 0;
         if (leadMillis >= 0) {
             offsetMillis = peerOffsetMillis;
             hasContact = true;
         }
-        if (leadMillis >= MIN_SUSPENSION_MILLIS) {
+        // While no peer was heard, drift can have added up.
+        long maxDriftMillis = (nowMillis - lastContactMillis) / MAX_RATE_ERROR_DIVISOR;
+        lastContactMillis = nowMillis;
+        if (leadMillis >= Math.max(MIN_SUSPENSION_MILLIS, maxDriftMillis)) {
             listener.run();
         }
     }

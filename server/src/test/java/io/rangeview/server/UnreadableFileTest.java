@@ -16,7 +16,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,8 +46,9 @@ class UnreadableFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"metadata", "identity"})
-    void aSoleNodeKeepsItsRowsAfterAChecksumError(String fileName) throws IOException, InterruptedException {
+    @CsvSource({"metadata, false", "identity, false", "identity, true"})
+    void aSoleNodeKeepsItsRowsAfterAChecksumError(String fileName, boolean isDeleted)
+            throws IOException, InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
             try (CqlSession session =
                     cluster.openSession(cluster.getCredentials().password())) {
@@ -62,6 +62,9 @@ class UnreadableFileTest {
             byte[] content = Files.readAllBytes(file);
             content[content.length / 2] ^= 1;
             Files.write(file, content);
+            if (isDeleted) {
+                Files.delete(file);
+            }
             Path setAsideDirectory = cluster.getDataDirectory(1).resolve("set-aside-1");
 
             cluster.startNode(1);

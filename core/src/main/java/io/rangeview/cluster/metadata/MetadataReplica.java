@@ -169,13 +169,15 @@ final class MetadataReplica implements StateMachine {
                 || snapshot.getMetadata().findRemovedNode(runtime.nodeId()) != null) {
             installIfNewer(snapshot);
         } else if (!isCheckingRecovery) {
-            checkRecovery(applied.state(), snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
+            checkRecovery(applied, snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
         }
     }
 
     /** Installs {@code snapshot} of a new epoch, or stops the node if it lacks a change that this node knows. */
-    private void checkRecovery(MetadataState localState, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
-        ClusterMetadata local = localState.metadata();
+    private void checkRecovery(
+            MetadataSnapshot localSnapshot, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
+        ClusterMetadata local = localSnapshot.getMetadata();
+        boolean revertsRevocation = RecoveryHistory.hasRevocationOnOtherBranch(localSnapshot, snapshot);
         List<RangePlacement> ranges = snapshot.getMetadata().ranges();
         boolean revertsOverride = IntStream.range(
                         0, Math.min(ranges.size(), local.ranges().size()))
@@ -184,8 +186,8 @@ final class MetadataReplica implements StateMachine {
         isCheckingRecovery = true;
         adoptedEpoch.startAdoption();
         runtime.backgroundWorkers()
-                .submit(() -> MetadataRecovery.findRecoveryPoint(localState, rangeSchemas), localPoint -> {
-                    if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
+                .submit(() -> MetadataRecovery.findRecoveryPoint(localSnapshot.state(), rangeSchemas), localPoint -> {
+                    if (revertsOverride || revertsRevocation || !recoveredPoint.includesChangesOf(localPoint)) {
                         throw new OutdatedRecoveryException(recoveredPoint, localPoint);
                     }
                     isCheckingRecovery = false;

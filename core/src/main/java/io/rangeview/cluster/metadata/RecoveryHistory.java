@@ -56,6 +56,14 @@ record RecoveryHistory(List<Recovery> recoveries) {
                 .point();
     }
 
+    /** Returns whether {@code local} has revoked access in an epoch that does not lead to {@code other}. Counts of such epochs are not comparable. */
+    static boolean hasRevocationOnOtherBranch(MetadataSnapshot local, MetadataSnapshot other) {
+        return !local.recoveryHistory().isEmpty()
+                && !other.recoveryHistory().containsEpoch(local.epoch())
+                && local.state().roleVersion()
+                        > local.recoveryHistory().findBranchPoint(other).roleVersion();
+    }
+
     private boolean containsEpoch(int epoch) {
         return recoveries.stream().anyMatch(recovery -> recovery.previousEpoch() == epoch);
     }

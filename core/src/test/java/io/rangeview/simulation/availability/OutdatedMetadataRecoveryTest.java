@@ -116,6 +116,30 @@ final class OutdatedMetadataRecoveryTest {
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
     }
 
+    @Test
+    void secondRecoveryUndoesNoDropThatFollowedTheFirst() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        Stream.of("first", "second")
+                .forEach(name ->
+                        submitCommand(cluster, new MetadataCommand.CreateRole(new Role(name, null, List.of(), true))));
+        cluster.runFor(Duration.ofSeconds(2));
+        firstSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        submitCommand(cluster, new MetadataCommand.DropRole("first"));
+        cluster.runFor(Duration.ofSeconds(2));
+        secondSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, secondSurvivor);
+        firstSurvivor.callNode(node -> node.getMetadataService().submit(new MetadataCommand.DropRole("second")));
+        cluster.waitUntil(
+                "the drop is stored", () -> firstSurvivor.getMetadata().findRole("second") == null);
+
+        Throwable failure = catchThrowable(() -> recoverMetadata(secondSurvivor, firstSurvivor));
+
+        assertThat(firstSurvivor.getMetadata().findRole("second")).isNull();
+        assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
     static Stream<MetadataCommand> listRevocations() {
         return Stream.of(
                 new MetadataCommand.DropRole("former"),

@@ -10,7 +10,6 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedNetwork;
-import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
@@ -102,10 +101,7 @@ final class FastClockTest {
         runWithDrift(TTL_SECONDS - 20, 8);
 
         network.healPartitions();
-        cluster.runFor(Duration.ofSeconds(1));
-        // To node 0, the other's lead equals a revert to a snapshot, after which the dead node could hold later writes.
-        List.of(cluster.getMachine(0), cluster.getMachine(2)).forEach(ClusterFixtures::confirmDisks);
-        cluster.runFor(Duration.ofSeconds(4));
+        cluster.runFor(Duration.ofSeconds(5));
         assertThat(cluster.countRows(0, Shipments.TABLE))
                 .as("rows that both clocks consider live")
                 .isOne();

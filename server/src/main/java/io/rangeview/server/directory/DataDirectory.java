@@ -59,7 +59,7 @@ public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "identity";
     static final String METADATA_FILE = "metadata";
     private static final String DAMAGED_METADATA_FILE = "damaged-metadata";
-    private static final String UNTRUSTED_FILE = "untrusted";
+    static final String UNTRUSTED_FILE = "untrusted";
     private static final String LOG_DIRECTORY = "log";
     private static final String SET_ASIDE_PREFIX = "set-aside-";
     private static final List<String> REQUIRED_SUBDIRECTORIES = List.of(LOG_DIRECTORY, "base");

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Handles a checksum error in {@code identity} or {@code metadata} of a node that has no other member to copy its rows from. Such a node
+ * Handles a missing {@code identity}, or a checksum error in {@code identity} or {@code metadata} of a node that has no other member to copy its rows from. Such a node
  * would otherwise set the only copy of intact rows aside.
  */
 public final class SoleNodeRepair {
@@ -24,10 +24,12 @@ public final class SoleNodeRepair {
     /** Changes nothing unless exactly one of the two files is damaged. */
     public static void repairFiles(
             DataDirectory directory, Path clusterDirectory, UUID clusterId, InetSocketAddress address) {
-        if (!DataDirectory.isPresent(directory.getPath().resolve(DataDirectory.IDENTITY_FILE))) {
+        if (DataDirectory.isPresent(directory.getPath().resolve(DataDirectory.UNTRUSTED_FILE))) {
             return;
         }
-        NodeIdentity identity = readIfIntact(directory::readIdentity);
+        NodeIdentity identity = DataDirectory.isPresent(directory.getPath().resolve(DataDirectory.IDENTITY_FILE))
+                ? readIfIntact(directory::readIdentity)
+                : null;
         ClusterMetadata metadata =
                 readIfIntact(() -> MetadataRecovery.readMetadata(new ChecksummedFile(directory.getMetadataFile())));
         if (identity == null && metadata != null) {
@@ -50,7 +52,8 @@ public final class SoleNodeRepair {
         }
         Member member = metadata.members().getFirst();
         if (member.info().getInternodeAddress().equals(address)) {
-            LOGGER.error("The file 'identity' has a wrong checksum, so this node writes it again from its metadata");
+            LOGGER.error(
+                    "The file 'identity' is missing or has a wrong checksum, so this node writes it again from its metadata");
             directory.replaceIdentity(new NodeIdentity(clusterId, member.getId(), member.number() == 1, true, null));
         }
     }
