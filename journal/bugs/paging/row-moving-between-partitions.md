@@ -23,6 +23,21 @@ has no such indexes. It counts as a lost snapshot, as do a rebuild and a full me
 
 A referenced value that has been replaced comes from the base snapshots of `ReplacedValues`, which views with a mutable partition key now have too. If it is in none, and its row has another key by now, the page takes a new cut, at most 8 times.
 
+## In an outage
+
+An independent model tester (reads) found that the first version refused `IN`, `count(*)` and even `LIMIT 1` for a whole outage under `max_staleness = '1h'`.
+One node had lagged when two others died, so it could reach neither the highest cursor nor a proof.
+
+- A snapshot now names its *stalled* base ranges: those without a proof for 2 s that have no leader or no reachable majority. If the cut is beyond a stalled cursor, all reachable replicas open a snapshot, and the cut takes some that agree (`CutSnapshots`).
+- If none agree, the view holds no right answer: a row that left one node's partitions in the gap is in no snapshot, and a blind delete leaves no old row. A raised `max_staleness` asks for
+  availability, so each node then keeps its stalled cursors, and the result has a warning. The rows of all other base ranges still appear once.
+- With the default, the read is refused. That begins up to 8 s before the gate would refuse it.
+- Feeds can stop without a lost majority. So after one failed wait, all feeds of a snapshot with proofs older than 8 s count as stalled. Such a read takes a `request_timeout` longer.
+- A view range without a reachable replica fails only a read that gets to it. One whose reachable replicas are all not ready still fails the first page of a scan.
+- An isolated node refused its own requests to release snapshots, so each cut stayed open until its timeout.
+
+`ViewCutOutageTest` has these cases. Five of its six failed before.
+
 ## Rejected
 
 - Reading again until no row has moved does not end under load.
@@ -66,7 +81,7 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 | One partition, `LIMIT 20` | Not checked | Not checked | 4.3 to 4.7 | 4.5 to 4.9 | 7 to 11 | 8 to 9 |
 
 - A read of one partition, or of a view whose partition key is part of the base key, is unchanged. Each row of a live frame has one or two more bytes.
-- Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes, and needs all its view ranges.
+- Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes.
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
 - If the view's clustering key can change too, the first of several pages is read twice, because a later page cannot continue in a cut.
 - Such reads go to few nodes, not to the replica that caches each partition.

@@ -3,14 +3,18 @@ package io.rangeview.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.coordinator.CutSnapshots.NodeSnapshot;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.CutKeys;
 import io.rangeview.request.CutPosition;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
 import java.util.ArrayList;
@@ -20,7 +24,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,40 +38,67 @@ import org.jspecify.annotations.Nullable;
  *       to them to its snapshot.
  * </ol>
  *
- * Later writes change neither step, so it ends under any load.
+ * Later writes change neither step, so it ends under any load. In an outage, a node may be unable to reach the highest cursor of a stalled base range.
+ * All reachable replicas then open a snapshot, and the cut uses some that agree. If none do, it waits, unless the view has a raised
+ * {@code max_staleness}: then each node keeps its own cursors of the stalled ranges, and the results have a warning.
  */
 final class DistributedCut implements ViewCut {
+    private static final String UNEQUAL_CURSORS_WARNING =
+            "A row that has moved between the selected view partitions may be missing or repeated: their reachable replicas"
+                    + " have stopped at different writes, and the view has a raised max_staleness";
+
+    private static final long DEFAULT_MAX_STALENESS_MICROS =
+            TimeUnit.MILLISECONDS.toMicros(Schema.DEFAULT_MAX_STALENESS_MILLIS);
+
     private final ReadRouter router;
     private final ShardCoordinator coordinator;
+    private final Executor executor;
     private final RangeLayout layout;
     private final @Nullable ViewBuckets buckets;
     private final ReadRequest request;
     private final CutKeys keys;
     private final BitSet viewRanges;
-    private final List<NodeSnapshot> snapshots = new ArrayList<>();
+    private final boolean allowsUnequalCursors;
 
-    /** Step 2. Its failure is that of each read, because a new cut may succeed as after any lost snapshot. */
-    private CompletableFuture<Void> seal = new CompletableFuture<>();
+    /** The view ranges with a reachable replica. A read that ends early may need no other. */
+    private final BitSet reachableRanges;
 
-    private record NodeSnapshot(SnapshotId id, CutPosition position) {}
+    private CutSnapshots snapshots = CutSnapshots.EMPTY;
+    private List<String> warnings = List.of();
 
-    DistributedCut(ReadRouter router, ShardCoordinator coordinator, Table view, ReadRequest request, CutKeys keys) {
+    /** Whether a stale snapshot has failed to reach the cut. The feeds of all stale snapshots then count as stalled. */
+    private boolean hasStaleSealFailed;
+
+    /** The failure of step 2 is that of each read, because a new cut may succeed as after any lost snapshot. */
+    private @Nullable Throwable sealFailure;
+
+    /** {@code executor} must use the coordinator's loop. */
+    DistributedCut(
+            ReadRouter router,
+            ShardCoordinator coordinator,
+            Executor executor,
+            Table view,
+            ReadRequest request,
+            CutKeys keys) {
         this.router = router;
         this.coordinator = coordinator;
+        this.executor = executor;
         this.layout = coordinator.getEnvironment().metadata().get().getLayout();
         this.buckets = ViewBuckets.findBuckets(view);
         this.request = request;
         this.keys = keys;
         this.viewRanges = keys.computeViewRanges(layout);
+        this.reachableRanges = (BitSet) viewRanges.clone();
+        this.allowsUnequalCursors = !request.isSerial()
+                && requireNonNull(view.view()).maxStalenessMillis() > Schema.DEFAULT_MAX_STALENESS_MILLIS;
     }
 
-    /** Call it on the coordinator's loop, which {@code executor} must use. */
-    CompletableFuture<ViewCut> openCut(Executor executor) {
-        return openSnapshots(executor)
-                .<ViewCut>thenApply(_ -> {
-                    seal = sealSnapshots();
-                    return this;
-                })
+    /** Call it on the coordinator's loop. */
+    CompletableFuture<ViewCut> openCut() {
+        return openSnapshots()
+                .thenCompose(_ -> selectConsistentSnapshots())
+                .thenCompose(_ -> sealSnapshots().handleAsync((_, failure) -> finishSeal(failure), executor))
+                .thenCompose(cut -> cut)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         close();
@@ -76,92 +108,160 @@ final class DistributedCut implements ViewCut {
 
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest read) {
-        List<SnapshotId> ids = CutKeys.listStoredTokens(buckets, read.keys().start()).stream()
-                .map(token -> findSnapshotId(layout.getRange(token)))
-                .toList();
-        return seal.thenCompose(_ -> router.readRows(read.withSnapshots(SnapshotRetention.CUT, ids)))
-                .thenApply(result -> result.withSnapshotIds(List.of()));
+        if (sealFailure != null) {
+            return CompletableFuture.failedFuture(sealFailure);
+        }
+        List<SnapshotId> ids = new ArrayList<>();
+        for (long token : CutKeys.listStoredTokens(buckets, read.keys().start())) {
+            SnapshotId id = findSnapshotId(layout.getRange(token));
+            if (id == null) {
+                return failWhenReachable(read);
+            }
+            ids.add(id);
+        }
+        return router.readRows(read.withSnapshots(SnapshotRetention.CUT, ids))
+                .thenApply(result -> result.withSnapshotIds(List.of())
+                        .withWarnings(Stream.concat(result.warnings().stream(), warnings.stream())
+                                .toList()));
     }
 
     @Override
     public void close() {
-        router.releaseSnapshots(snapshots.stream().map(NodeSnapshot::id).toList());
+        router.releaseSnapshots(snapshots.listIds());
     }
 
-    private SnapshotId findSnapshotId(int viewRange) {
-        return snapshots.stream()
+    private @Nullable SnapshotId findSnapshotId(int viewRange) {
+        return snapshots.members().stream()
                 .filter(snapshot -> snapshot.position().viewRanges().get(viewRange))
+                .map(NodeSnapshot::id)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the cut lacks view range " + viewRange))
-                .id();
+                .orElse(null);
     }
 
-    private BitSet computeMissingRanges() {
-        BitSet missingRanges = (BitSet) viewRanges.clone();
-        snapshots.forEach(snapshot -> missingRanges.andNot(snapshot.position().viewRanges()));
-        return missingRanges;
+    /** Waits for a replica of a view range that the cut lacks, as any read does. If one answers, a new cut can have it. */
+    private CompletableFuture<ReadResult> failWhenReachable(ReadRequest read) {
+        return router.readRows(read.withSnapshots(SnapshotRetention.NEVER, List.of()))
+                .thenCompose(_ -> CompletableFuture.failedFuture(new RequestException(
+                        RequestException.Kind.UNAVAILABLE,
+                        "One of the selected view partitions had no reachable replica; retry the read")));
     }
 
     /** The view range of a node's request selects the shard that serves all its reads, so the order starts at a random one. */
-    private CompletableFuture<Void> openSnapshots(Executor executor) {
-        int[] missingRanges = computeMissingRanges().stream().toArray();
+    private CompletableFuture<Void> openSnapshots() {
+        int[] missingRanges =
+                snapshots.computeMissingRanges(reachableRanges).stream().toArray();
         if (missingRanges.length == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        CoordinatorEnvironment environment = coordinator.getEnvironment();
-        int firstIndex = environment.runtime().random().nextInt(missingRanges.length);
+        int firstIndex = coordinator.getEnvironment().runtime().random().nextInt(missingRanges.length);
         Set<Long> chosenNodeIds = new HashSet<>();
         List<CompletableFuture<Void>> requests = new ArrayList<>();
         for (int offset = 0; offset < missingRanges.length; offset++) {
             int range = missingRanges[(firstIndex + offset) % missingRanges.length];
-            List<Long> replicaIds = environment.metadata().get().getViewReplicas(range);
-            long nodeId = coordinator.getSelector().chooseNode(replicaIds, chosenNodeIds);
-            if (chosenNodeIds.add(nodeId)) {
-                requests.add(
-                        router.startRead(range, new RangeRequest.ViewRead(createStartRequest(range), false), nodeId)
-                                .thenAcceptAsync(result -> addSnapshot(requireNonNull(result)), executor));
+            long nodeId = coordinator.getSelector().chooseNode(getReplicaIds(range), chosenNodeIds);
+            if (nodeId == ShardRuntime.NO_NODE) {
+                reachableRanges.clear(range);
+            } else if (chosenNodeIds.add(nodeId)) {
+                requests.add(openSnapshot(range, nodeId));
             }
         }
-        return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> openSnapshots(executor));
+        return awaitAll(requests).thenCompose(_ -> {
+            retainSnapshots(snapshots);
+            return openSnapshots();
+        });
     }
 
-    private ReadRequest createStartRequest(int viewRange) {
+    /** Replaces the snapshots by those of other replicas, if they cannot reach the same cursors and the others can. */
+    private CompletableFuture<Void> selectConsistentSnapshots() {
+        if (snapshots.computeUnreachableRanges().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Set<Long> chosenNodeIds = new HashSet<>();
+        snapshots.listIds().forEach(id -> chosenNodeIds.add(id.nodeId()));
+        List<CompletableFuture<Void>> requests = new ArrayList<>();
+        for (int range : reachableRanges.stream().toArray()) {
+            for (long nodeId : getReplicaIds(range)) {
+                if (coordinator.getEnvironment().transport().isReachable(nodeId) && chosenNodeIds.add(nodeId)) {
+                    requests.add(openSnapshot(range, nodeId));
+                }
+            }
+        }
+        // A refusal only leaves fewer snapshots to choose from.
+        return awaitAll(requests)
+                .exceptionally(_ -> null)
+                .thenRun(() -> retainSnapshots(
+                        snapshots.findConsistentSubset(reachableRanges).orElse(snapshots)));
+    }
+
+    /** The result completes on the coordinator's loop, also if it fails. */
+    private CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> requests) {
+        return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+                .whenCompleteAsync((_, _) -> {}, executor);
+    }
+
+    private List<Long> getReplicaIds(int viewRange) {
+        return coordinator.getEnvironment().metadata().get().getViewReplicas(viewRange);
+    }
+
+    private CompletableFuture<Void> openSnapshot(int viewRange, long nodeId) {
         BitSet startRanges = new BitSet();
         startRanges.set(viewRange);
-        return request.withKeys(keys.listKeysIn(startRanges, layout).getFirst())
+        ReadRequest startRequest = request.withKeys(
+                        keys.listKeysIn(startRanges, layout).getFirst())
                 .withSubranges(keys.keyRanges())
                 .withSnapshots(SnapshotRetention.CUT_START, List.of());
+        return router.startRead(viewRange, new RangeRequest.ViewRead(startRequest, false), nodeId)
+                .thenAcceptAsync(result -> addSnapshot(requireNonNull(result)), executor);
     }
 
-    /** A snapshot that has all view ranges cannot advance, so it replaces the others. */
     private void addSnapshot(ReadResult result) {
-        CutPosition position = CutPosition.readFrom(new ByteReader(result.rows()));
-        if (position.viewRanges().equals(viewRanges)) {
-            close();
-            snapshots.clear();
-        } else if (!position.viewRanges().intersects(computeMissingRanges())) {
-            router.releaseSnapshots(result.snapshotIds());
-            return;
-        }
-        snapshots.add(new NodeSnapshot(result.snapshotIds().getFirst(), position));
+        NodeSnapshot snapshot =
+                new NodeSnapshot(result.snapshotIds().getFirst(), CutPosition.readFrom(new ByteReader(result.rows())));
+        snapshots = snapshots.withMember(
+                hasStaleSealFailed && isStale(snapshot.id()) ? snapshot.withAllRangesStalled() : snapshot);
+    }
+
+    /** Releases all snapshots except the members of {@code subset} that the cut needs. */
+    private void retainSnapshots(CutSnapshots subset) {
+        List<SnapshotId> releasedIds = new ArrayList<>(snapshots.listIds());
+        snapshots = subset.removeRedundantMembers(viewRanges);
+        releasedIds.removeAll(snapshots.listIds());
+        router.releaseSnapshots(releasedIds);
     }
 
     private CompletableFuture<Void> sealSnapshots() {
-        if (snapshots.size() == 1) {
+        List<NodeSnapshot> members = snapshots.members();
+        if (members.size() == 1 && snapshots.computeMissingRanges(viewRanges).isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<Long> cursors = IntStream.range(0, layout.rangeCount())
-                .mapToObj(baseRange -> snapshots.stream()
-                        .mapToLong(snapshot -> snapshot.position().cursors().get(baseRange))
-                        .max()
-                        .orElseThrow())
-                .toList();
-        return CompletableFuture.allOf(snapshots.stream()
+        List<Long> cursors = snapshots.computeCursors();
+        boolean limitsCursors =
+                allowsUnequalCursors && !snapshots.computeUnreachableRanges().isEmpty();
+        warnings = limitsCursors ? List.of(UNEQUAL_CURSORS_WARNING) : List.of();
+        return CompletableFuture.allOf(members.stream()
                 .map(snapshot -> router.startRead(
                         snapshot.id().viewRange(),
                         new RangeRequest.CutSeal(
-                                request.withSnapshots(SnapshotRetention.CUT, List.of(snapshot.id())), cursors)))
+                                request.withSnapshots(SnapshotRetention.CUT, List.of(snapshot.id())),
+                                limitsCursors ? snapshot.limitCursors(cursors) : cursors)))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<ViewCut> finishSeal(@Nullable Throwable failure) {
+        if (failure != null
+                && allowsUnequalCursors
+                && !hasStaleSealFailed
+                && snapshots.listIds().stream().anyMatch(DistributedCut::isStale)) {
+            hasStaleSealFailed = true;
+            retainSnapshots(CutSnapshots.EMPTY);
+            return openCut();
+        }
+        sealFailure = failure;
+        return CompletableFuture.completedFuture(this);
+    }
+
+    /** Returns whether only a raised {@code max_staleness} has let the snapshot pass the gate. */
+    private static boolean isStale(SnapshotId id) {
+        return id.openMicros() - id.provenMicros() >= DEFAULT_MAX_STALENESS_MICROS;
     }
 }

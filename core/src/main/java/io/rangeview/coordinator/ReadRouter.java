@@ -89,7 +89,7 @@ final class ReadRouter {
                 MAX_CLOCK_POLL_COUNT,
                 request -> CompletableFuture.completedFuture(request)
                         .thenComposeAsync(
-                                _ -> new DistributedCut(this, coordinator, view, request, keys).openCut(executor),
+                                _ -> new DistributedCut(this, coordinator, executor, view, request, keys).openCut(),
                                 executor));
     }
 

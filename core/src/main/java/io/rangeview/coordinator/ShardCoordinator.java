@@ -285,7 +285,7 @@ public final class ShardCoordinator {
     }
 
     /**
-     * Returns whether a node without a majority should continue {@code call}. A replica can answer a view read or a cell read by itself. A write of unknown
+     * Returns whether a node without a majority should continue {@code call}. A replica can answer a view read, a cell read or the release of a snapshot by itself. A write of unknown
      * outcome cannot be refused.
      */
     private boolean canSucceedInIsolation(Call call) {
@@ -295,6 +295,10 @@ public final class ShardCoordinator {
         }
         RangePlacement placement = ranges.get(call.getRange());
         Connectivity connectivity = environment.connectivity();
+        if (call.getOperation() instanceof ReadOperation read
+                && read.request() instanceof RangeRequest.SnapshotRelease) {
+            return connectivity.hasWorkingLink(read.getSnapshotNodeId());
+        }
         boolean isCellRead =
                 call.getOperation() instanceof ReadOperation read && read.request() instanceof RangeRequest.CellRead;
         if (call.getOperation().findViewRead() == null && !isCellRead) {

@@ -140,6 +140,21 @@ final class NodeAssembler implements ViewReplicaControl {
     }
 
     @Override
+    public void findStalledBaseRanges(int viewId, BitSet viewRanges, Consumer<BitSet> callback) {
+        AtomicInteger pendingCount = new AtomicInteger(shards.size());
+        BitSet baseRanges = new BitSet();
+        shards.forEach(shard -> shard.getLoop().execute(() -> {
+            BitSet shardRanges = shard.getViews().findStalledBaseRanges(viewId, viewRanges);
+            synchronized (baseRanges) {
+                baseRanges.or(shardRanges);
+            }
+            if (pendingCount.decrementAndGet() == 0) {
+                callback.accept(baseRanges);
+            }
+        }));
+    }
+
+    @Override
     public void awaitCutPosition(int viewId, CutPosition position, long deadlineNanos, Consumer<Boolean> callback) {
         AtomicInteger pendingCount = new AtomicInteger(shards.size());
         AtomicBoolean hasFailed = new AtomicBoolean();

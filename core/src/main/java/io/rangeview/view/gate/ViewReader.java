@@ -111,7 +111,9 @@ public final class ViewReader {
         long maxStalenessNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
         ViewRead read =
                 new ViewRead(request, viewRange, maxStalenessNanos, isRecentProofRequired, deadlineNanos, callback);
-        if (request.snapshotIds().isEmpty()) {
+        if (request.retention() == SnapshotRetention.CUT_START) {
+            readNewSnapshot(read, request, reply -> finishCutStart(read, reply));
+        } else if (request.snapshotIds().isEmpty()) {
             readNewSnapshot(read, request, callback);
         } else if (request.retention().startsPage()) {
             startLaterPage(read);
@@ -154,6 +156,26 @@ public final class ViewReader {
                                 callback.accept(createSealFailure("lags too far behind the others"));
                             }
                         }));
+    }
+
+    /** Adds the stalled base ranges to the position in {@code reply}. A snapshot with recent proofs has none. */
+    private void finishCutStart(ViewRead read, Reply reply) {
+        List<SnapshotId> ids = reply instanceof Reply.Success success
+                ? requireNonNull(success.result()).snapshotIds()
+                : List.of();
+        ViewSnapshot snapshot = ids.isEmpty() ? null : retainedSnapshots.renewSnapshot(ids.getFirst());
+        if (snapshot == null
+                || !(snapshot.getReader() instanceof CutReader reader)
+                || ProofAge.computeNanos(runtime, snapshot.getProof()) < PREFERRED_PROOF_AGE_NANOS) {
+            read.callback().accept(reply);
+            return;
+        }
+        CutPosition position = reader.getPosition();
+        environment.control().findStalledBaseRanges(read.request().tableId(), position.viewRanges(), baseRanges -> {
+            byte[] encodedPosition = position.withStalledBaseRanges(baseRanges).toBytes();
+            ReadResult result = new ReadResult(0, encodedPosition, null, List.of(), false, ids);
+            runtime.loop().execute(() -> read.callback().accept(new Reply.Success(result)));
+        });
     }
 
     private static Reply createSealFailure(String cause) {

@@ -18,6 +18,9 @@ public interface ViewReplicaControl {
      */
     CutPosition loadCutPosition(StoreReader snapshot, int viewId, int viewRange, BitSet viewRanges);
 
+    /** Gives {@code callback}, on any event loop, the {@link CutPosition#stalledBaseRanges} of {@code viewRanges}. */
+    void findStalledBaseRanges(int viewId, BitSet viewRanges, Consumer<BitSet> callback);
+
     /**
      * Waits until the node has stored and recorded all frames up to {@code position}, whose indexes must be committed. Then, or at {@code
      * deadlineNanos}, it tells {@code callback} on any event loop whether it has.

@@ -9,6 +9,7 @@ import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.gate.ViewGate;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,6 +54,19 @@ final class GatePublisher {
                         ? median
                         : summary.sampleMedianStatus(isRunning, clock),
                 isHealthy.test(status.baseRange()) ? status : summary.sampleWorstStatus(isHealthy));
+    }
+
+    /** Returns the stopped base ranges that have given one of {@code viewRanges} no recent proof. */
+    BitSet findStalledBaseRanges(int viewId, BitSet viewRanges, Clock clock) {
+        ViewFeeds view = registry.findView(viewId);
+        BitSet baseRanges = new BitSet();
+        for (IncomingFeed feed : view == null ? List.<IncomingFeed>of() : view.getFeeds()) {
+            boolean lacksRecentProof = feed.getGroups().stream()
+                    .anyMatch(group -> group.getViewRanges().intersects(viewRanges)
+                            && !group.getGateStatus().isFresh(clock, ServiceLimits.PREFERRED_PROOF_AGE_NANOS));
+            baseRanges.set(feed.getBaseRange(), lacksRecentProof && stoppedRanges.containsRange(feed.getBaseRange()));
+        }
+        return baseRanges;
     }
 
     /** Notes that the status or the view ranges of one of the feed's groups have changed. */

@@ -189,6 +189,12 @@ public final class ViewHost {
         subscriptions.requestProofs();
     }
 
+    /** Returns this shard's part of the {@link CutPosition#stalledBaseRanges} of {@code viewRanges}. */
+    public BitSet findStalledBaseRanges(int viewId, BitSet viewRanges) {
+        return writer.getGatePublisher()
+                .findStalledBaseRanges(viewId, viewRanges, environment.runtime().clock());
+    }
+
     /** See {@link io.rangeview.view.gate.ViewReplicaControl#awaitCutPosition}. It calls {@code callback} on the shard's loop. */
     public void awaitCutPosition(int viewId, CutPosition position, long deadlineNanos, Consumer<Boolean> callback) {
         ShardRuntime runtime = environment.runtime();
