@@ -35,6 +35,7 @@ client that has raised its timeout.
 | A callback of 12 s closed the connection, under a timeout of 60 s | `TCP_USER_TIMEOUT` also covers a full receive window | `DeliveryTimeout` turns it off while that window is closed |
 | Over a link of 8 Mbit/s, 735 of 1,362 results were wrong, as in 0.4.0 | Timely responses waited in queues | Counting the time since the queue was empty left 582 wrong, and its measured speed 390. Adding the kernel's round trip left 254, and was removed. A response now waits in the guard until the socket has room, and its age is checked then. See below |
 | A link failed for 11 s, passed 15 KB and failed again: 89 to 107 acknowledged inserts were missing, with default settings | The silence counted as an idle client, while the requests that reused the ids were still in its socket | Silence counts only while `LinkProbe`'s frames are acknowledged, no request is incomplete, and the client's retransmission backoff is over. Three runs lost none. The probes alone left 95 and 99 missing, because that fault passes pure acknowledgements |
+| After one retransmission at any earlier time, a request of 32 s took 65 s (an independent model tester, write order) | The first probe took that retransmission for a current one, and the wait for the response for a backoff | The backoff counts from `tcpi_last_data_sent`, which no retransmission follows. If another slow response was sent since, one response can still be held for as long as that one took |
 
 ## A rule that needs no timeout
 

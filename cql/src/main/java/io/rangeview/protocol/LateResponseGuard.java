@@ -63,7 +63,7 @@ final class LateResponseGuard {
 
     private final Channel channel;
     private final InFlightUsage usage;
-    private final Supplier<LinkProbe.State> linkProbe;
+    private final Supplier<LinkProbe.Result> linkProbe;
     private final DeliveryTimeout deliveryTimeout;
     private final Int2ObjectHashMap<Request> requestsByStreamId = new Int2ObjectHashMap<>();
     private final List<Request> heldRequests = new ArrayList<>(0);
@@ -158,7 +158,7 @@ final class LateResponseGuard {
         }
     }
 
-    LateResponseGuard(Channel channel, InFlightUsage usage, Supplier<LinkProbe.State> linkProbe) {
+    LateResponseGuard(Channel channel, InFlightUsage usage, Supplier<LinkProbe.Result> linkProbe) {
         this.channel = channel;
         this.linkProbe = linkProbe;
         this.usage = usage;
@@ -410,17 +410,18 @@ final class LateResponseGuard {
 
     /** Returns whether the client has no request to send. Silence shows that only while the link delivers packets. */
     private boolean checkIdleness() {
-        LinkProbe.State linkState = linkProbe.get();
+        LinkProbe.Result probeResult = linkProbe.get();
         long nowNanos = getTimeNanos();
-        if (linkState == LinkProbe.State.LOSSY) {
-            // The retransmission timeout doubles, so it is about as long as the silence so far.
-            backoffEndNanos = nowNanos + Math.max(TIMER_DELAY_NANOS, nowNanos - latestArrivalNanos);
+        if (probeResult.state() == LinkProbe.State.LOSSY) {
+            // The retransmission timeout doubles, so it is about as long as the silence up to the loss.
+            long lossNanos = Math.max(latestArrivalNanos, nowNanos - probeResult.minLossAgeNanos());
+            backoffEndNanos = lossNanos + Math.max(TIMER_DELAY_NANOS, lossNanos - latestArrivalNanos);
         }
         if (nowNanos < backoffEndNanos || !channel.config().isAutoRead()) {
             idleCheckCount = 0;
             return false;
         }
-        if (linkState != LinkProbe.State.CONFIRMED) {
+        if (probeResult.state() != LinkProbe.State.CONFIRMED) {
             return false;
         }
         // A client whose requests have timed out may only be stalled, with more of them about to expire.

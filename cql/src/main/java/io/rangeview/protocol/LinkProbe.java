@@ -4,6 +4,7 @@ import com.datastax.oss.protocol.internal.response.result.Void;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,6 +23,12 @@ final class LinkProbe {
         LOSSY
     }
 
+    /** @param minLossAgeNanos for {@link State#LOSSY}, a lower bound of the time since the latest retransmission */
+    record Result(State state, long minLossAgeNanos) {
+        static final Result CONFIRMED = new Result(State.CONFIRMED, 0);
+        static final Result PENDING = new Result(State.PENDING, 0);
+    }
+
     private final Channel channel;
     private final ResponseWriter responses;
     private final BooleanSupplier incompleteInputTest;
@@ -34,22 +41,23 @@ final class LinkProbe {
     }
 
     /** Returns the outcome of the previous probe, and sends the next one if that has ended. */
-    State probeLink() {
+    Result probeLink() {
         if (incompleteInputTest.getAsBoolean()) {
-            return State.PENDING;
+            return Result.PENDING;
         }
         if (!(channel instanceof EpollSocketChannel socket) || !channel.isActive()) {
-            return State.CONFIRMED;
+            return Result.CONFIRMED;
         }
         EpollTcpInfo info = socket.tcpInfo();
         if (info.totalRetrans() != retransmissionCount) {
             retransmissionCount = info.totalRetrans();
-            return State.LOSSY;
+            // The previous check may be arbitrarily old. A retransmission also updates `tcpi_last_data_sent`.
+            return new Result(State.LOSSY, TimeUnit.MILLISECONDS.toNanos(info.lastDataSent()));
         }
         if (info.unacked() > 0 || info.backoff() > 0) {
-            return State.PENDING;
+            return Result.PENDING;
         }
         responses.writeMessage(UNUSED_STREAM_ID, Void.INSTANCE);
-        return State.CONFIRMED;
+        return Result.CONFIRMED;
     }
 }

@@ -36,8 +36,8 @@ final class LateResponseGuardTest {
     private final List<String> writtenResponses = new ArrayList<>();
     private int nextIdIndex;
     private long clientMicros = 1_000_000_000;
-    private LinkProbe.State linkState = LinkProbe.State.CONFIRMED;
-    private final LateResponseGuard guard = new LateResponseGuard(channel, usage, () -> linkState);
+    private LinkProbe.Result probeResult = LinkProbe.Result.CONFIRMED;
+    private final LateResponseGuard guard = new LateResponseGuard(channel, usage, () -> probeResult);
 
     @BeforeEach
     void enableGuard() {
@@ -307,11 +307,11 @@ final class LateResponseGuardTest {
     @Test
     void takesNoOutageOfTheLinkForIdleness() {
         answerRequest(sendRequest(1, 13_000), "late");
-        linkState = LinkProbe.State.PENDING;
+        probeResult = LinkProbe.Result.PENDING;
         advanceMillis(2_500);
-        linkState = LinkProbe.State.LOSSY;
+        probeResult = new LinkProbe.Result(LinkProbe.State.LOSSY, 0);
         advanceMillis(2_500);
-        linkState = LinkProbe.State.CONFIRMED;
+        probeResult = LinkProbe.Result.CONFIRMED;
 
         advanceMillis(4_900);
         assertThat(writtenResponses).as("while the client may still retransmit").isEmpty();
@@ -320,9 +320,23 @@ final class LateResponseGuardTest {
     }
 
     @Test
+    void assumesNoBackoffForARetransmissionBeforeTheRequest() {
+        FrameHeader request = sendRequest(1, 0);
+        advanceMillis(15_000);
+        answerRequest(request, "slow");
+        probeResult = new LinkProbe.Result(LinkProbe.State.LOSSY, MILLISECONDS.toNanos(18_000));
+        advanceMillis(100);
+        probeResult = LinkProbe.Result.CONFIRMED;
+
+        advanceMillis(400);
+
+        assertThat(writtenResponses).containsExactly("slow");
+    }
+
+    @Test
     void takesNoClientWithAnIncompleteRequestForIdle() {
-        assertThat(new LinkProbe(channel, null, () -> true).probeLink()).isEqualTo(LinkProbe.State.PENDING);
-        assertThat(new LinkProbe(channel, null, () -> false).probeLink()).isEqualTo(LinkProbe.State.CONFIRMED);
+        assertThat(new LinkProbe(channel, null, () -> true).probeLink()).isEqualTo(LinkProbe.Result.PENDING);
+        assertThat(new LinkProbe(channel, null, () -> false).probeLink()).isEqualTo(LinkProbe.Result.CONFIRMED);
     }
 
     @Test
