@@ -18,6 +18,31 @@ Before the check included unfinished writes, three such runs had 8 in 48,800. No
 **gocql's retries** are not recognized, and cannot be. A retry calls the same function as the application's next `Exec`, with a new timestamp, and is awaited. So it has that call's bytes and answers every error as it does. Only refusing every repeated
 statement would stop a second append. gocql retries nothing by default.
 
-**Tests.** `SpeculativeBatchTest`, `ChallengedWriteTest.speculationOfABlockingDriverIsChallengedAfterAnotherClientsWrite`, and `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow`.
+## Regressions of that fix
 
-**Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a write that repeats its own recent values while another client changes those cells takes two more round trips. A batch then times out, as it does if it meets any other challenge with a correct clock. On 40 hot rows, that timed out 61 of 19,436 requests of a speculating client, and none of another.
+**Found by** an independent model tester (write order).
+
+**Awaited batches timed out.** Up to 72% of the batches of a client without speculation did, if it repeated its values while another client wrote those cells. With a clock that was 50 ms slow, 29 of 30 did without any overlap.
+The check needed no delay, and took an equal write of any age for another attempt. That is harmless only where the driver answers the challenge. The first measurement missed it, because its values never repeated.
+
+A batch is now `BLOCKING_BATCH`. It is challenged only if it is 50 ms late, and was sent before the equal write was applied, or that is still queued. Its issue time is bounded from above by its connection's
+least latency and by its writer's other writes in the range, so a slow clock is no delay. The options, on four busy cores:
+
+| Equal write that counts | Awaited batches that timed out | The same, with node pauses of 150 ms | Replaced by a speculation under packet loss |
+| --- | --- | --- | --- |
+| Any, without a delay (the tester's run) | 403 of 1,071 | Not run | 0 of 18 |
+| Applied up to 50 ms before the batch was sent | 0 of 2,256 | 4 of 2,336 | 0 of 18 |
+| Proposed after it was sent | 0 of 2,290 | 0 of 2,268 | 0 of 18 |
+| **Applied after it was sent, or queued** | 0 of 3,812 | 0 of 7,054 | 0 of 18 |
+
+With speculations after 40 ms on 40 hot rows and saturated cores, the second and third rule each let 3 logged batches replace a write, in about 12,500 requests. So the margin of 50 ms showed no gain.
+
+**What remains.** A speculative batch passes if it is under 50 ms late, or was sent between the other attempt's apply and its answer: the range sees the same for an awaited repetition.
+A late batch still times out beside an equal one of another goroutine, which looks like its other attempt. So does a batch in flight during a `TRUNCATE` (7 of 8,182): with a challenge, a speculation whose call has returned would restore its rows.
+
+**One answer confirmed every equal request for 10 s,** so a speculation after contention replaced a write in 7 of 16 trials. The challenge of a blocking driver now confirms one request, and 0 of 8 were replaced.
+Concurrent equal requests may need a further challenge. The Java driver's challenges still confirm all equal requests.
+
+**Tests.** `SpeculativeBatchTest`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
+
+**Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. A batch times out if it meets any challenge with a correct clock.

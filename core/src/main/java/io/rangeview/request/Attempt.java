@@ -44,7 +44,9 @@ public record Attempt(
          * Inferred from the driver: each attempt has a new timestamp, but every call blocks, so the resend after a challenge passes
          * no later write. It needs {@link FeatureVersions#CORRECTED_APPLY}.
          */
-        BLOCKING
+        BLOCKING,
+        /** As {@link #BLOCKING}, for a batch. The driver resends it even after its call has returned, so a challenge becomes a timeout. */
+        BLOCKING_BATCH
     }
 
     /** Whether a range may {@linkplain RequestException#createChallenge challenge} the attempt. The ordinal is stored. */
@@ -76,6 +78,10 @@ public record Attempt(
 
     public boolean isMonotonic() {
         return declaration == Declaration.MONOTONIC || declaration == Declaration.SEQUENTIAL;
+    }
+
+    public boolean isBlocking() {
+        return declaration == Declaration.BLOCKING || declaration == Declaration.BLOCKING_BATCH;
     }
 
     public boolean isConfirmed() {

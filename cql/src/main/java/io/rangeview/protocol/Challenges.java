@@ -114,6 +114,11 @@ final class Challenges {
         return challengesByKey.getIfPresent(new Key(requestHash, QueryOptions.NO_TIMESTAMP));
     }
 
+    /** Removes {@code challenge} if {@link #findLatestChallenge} still returns it, and returns whether it did. */
+    boolean removeLatestChallenge(long requestHash, Challenge challenge) {
+        return challengesByKey.asMap().remove(new Key(requestHash, QueryOptions.NO_TIMESTAMP), challenge);
+    }
+
     private static byte @Nullable [] findPreparedId(Message request) {
         return switch (request) {
             case StatementRequest statement when statement.text == null -> statement.preparedId;

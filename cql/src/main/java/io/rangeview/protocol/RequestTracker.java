@@ -119,7 +119,7 @@ final class RequestTracker {
         // gocql also resends a batch whose call has returned, so only a slow clock, which would always fail, gets a
         // challenge.
         boolean hasSlowClock = attempt.isOld() && !client.origin().issueTime().isDelayed();
-        if (attempt.declaration() == Attempt.Declaration.BLOCKING && request instanceof Batch && !hasSlowClock) {
+        if (attempt.declaration() == Attempt.Declaration.BLOCKING_BATCH && !hasSlowClock) {
             return null;
         }
         Message response = Challenges.createResponse(driver, request, String.valueOf(cause.getMessage()));
@@ -177,7 +177,7 @@ final class RequestTracker {
                         : client.writerId(),
                 sendMicros,
                 driver == Driver.GOCQL && payload == null && isApplyCorrected()
-                        ? Attempt.Declaration.BLOCKING
+                        ? getBlockingDeclaration(request)
                         : declaration,
                 sendMicros < nowMicros - ClusterClock.TOLERANCE_MICROS,
                 Attempt.Confirmation.NONE,
@@ -257,8 +257,14 @@ final class RequestTracker {
      */
     private Challenges.@Nullable Challenge findChallengeOfOtherTimestamp(long requestHash, RequestOrigin origin) {
         Challenges.Challenge challenge = challenges.findLatestChallenge(requestHash);
-        if (challenge == null || Objects.requireNonNull(origin.attempt()).isMonotonic()) {
+        Attempt attempt = Objects.requireNonNull(origin.attempt());
+        if (challenge == null || attempt.isMonotonic()) {
             return null;
+        }
+        if (attempt.isBlocking()) {
+            // Its challenges are frequent, and the next equal request may be a speculative execution of another call.
+            boolean isAnswer = challenge.preparation() != null && !challenge.awaitsPreparation();
+            return isAnswer && challenges.removeLatestChallenge(requestHash, challenge) ? challenge : null;
         }
         return challenge.preparation() != null
                         || (driver == Driver.JAVA && !origin.issueTime().isDelayed())
@@ -298,6 +304,10 @@ final class RequestTracker {
     private static Attempt.Declaration getDeclaration(Message request) {
         OrderPayload payload = findOrderPayload(request);
         return payload == null ? Attempt.Declaration.NONE : payload.getDeclaration(getTimestampMicros(request));
+    }
+
+    private static Attempt.Declaration getBlockingDeclaration(Message request) {
+        return request instanceof Batch ? Attempt.Declaration.BLOCKING_BATCH : Attempt.Declaration.BLOCKING;
     }
 
     private static @Nullable OrderPayload findOrderPayload(Message request) {

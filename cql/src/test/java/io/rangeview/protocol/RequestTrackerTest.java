@@ -313,7 +313,12 @@ final class RequestTrackerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', BLOCKING", "github.com/gocql/gocql, BLOCKING", "DataStax Java Driver, NONE", "C# Driver, NONE"})
+    @CsvSource({
+        "'', BLOCKING_BATCH",
+        "github.com/gocql/gocql, BLOCKING_BATCH",
+        "DataStax Java Driver, NONE",
+        "C# Driver, NONE"
+    })
     void onlyGocqlBlocksInEachCall(String driverName, Attempt.Declaration expected) {
         tracker = createTracker(Driver.parseName(driverName));
 
@@ -329,6 +334,18 @@ final class RequestTrackerTest {
         tracker = createTracker(Driver.GOCQL);
         assertThat(challenge(createRequest(PREPARED_ID, nowMicros - 30 * SECOND)))
                 .isInstanceOf(Unprepared.class);
+    }
+
+    @Test
+    void challengeOfGocqlConfirmsOnlyOneRequest() {
+        tracker = createTracker(Driver.GOCQL);
+        long clientMicros = nowMicros - 30 * SECOND;
+        challenge(createRequest(PREPARED_ID, clientMicros));
+        assertThat(isConfirmed(createRequest(PREPARED_ID, clientMicros + 1))).isFalse();
+        exchange(new Prepare("text"));
+
+        assertThat(isConfirmed(createRequest(PREPARED_ID, clientMicros + 2))).isTrue();
+        assertThat(isConfirmed(createRequest(PREPARED_ID, clientMicros + 3))).isFalse();
     }
 
     private static OrderPayload decodePayload(long... numbers) {

@@ -17,15 +17,17 @@ import java.util.List;
 
 /** Stops a speculative execution of a {@linkplain Attempt.Declaration#BLOCKING blocking} driver whose call may have returned. */
 final class SpeculationCheck {
+    private static final long NO_ATTEMPT = Long.MIN_VALUE;
+
     private SpeculationCheck() {}
 
     /**
      * @throws RequestException a challenge, if an equal write of the same writer precedes a foreign one that may have taken effect
-     *     after this attempt was sent
+     *     after this attempt was sent. For a batch, {@link #isDelayedAttempt} must hold too
      */
     static void checkAttempt(RangeState state, PartitionWrite write, Attempt attempt, RecentWrite incoming) {
         WriteTimestamp timestamp = write.timestamp();
-        if (attempt.declaration() != Attempt.Declaration.BLOCKING
+        if (!attempt.isBlocking()
                 || attempt.confirmation() == Attempt.Confirmation.AWAITED
                 || timestamp.source() != WriteTimestamp.Source.DRIVER
                 || incoming.hasConditions()) {
@@ -35,21 +37,51 @@ final class SpeculationCheck {
         IssueTime issueTime = timestamp.issueTime();
         long estimateMicros = Math.min(attempt.sendMicros(), issueTime.latestMicros() - issueTime.uncertaintyMicros());
         long sendMicros = issueTime.isDelayed() ? timestamp.getEarliestIssueMicros() : estimateMicros;
+        List<RecentWrite> otherWrites = new ArrayList<>(recentWrites.listWrites(incoming.partitionHash()));
+        int appliedCount = otherWrites.size();
         // A part is checked only before it joins the queue, whose writes may all precede it.
-        List<RecentWrite> queuedWrites =
-                incoming.hasFlag(LogPosition.IS_PART) ? listQueuedWrites(state, write) : List.of();
-        boolean mayHaveAttempt = estimateMicros <= incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS
+        if (incoming.hasFlag(LogPosition.IS_PART)) {
+            otherWrites.addAll(listQueuedWrites(state, write));
+        }
+        boolean mayHaveEvictedAttempt = estimateMicros
+                        <= incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS
                 && recentWrites.mayHaveEvictedWritesSince(estimateMicros - OvertakeCheck.MIN_SPECULATION_AGE_MICROS);
-        for (RecentWrite other : recentWrites.listWrites(incoming.partitionHash())) {
-            if (mayHaveAttempt && other.getApplyMicros() >= sendMicros && isReplacement(other, incoming)) {
-                throw createChallenge();
+        // When the latest possible other attempt was applied.
+        long attemptMicros =
+                mayHaveEvictedAttempt ? recentWrites.getEvictedWrites().getLastProposalMicros() : NO_ATTEMPT;
+        // The same, among those that a foreign write may follow.
+        long replacedMicros = NO_ATTEMPT;
+        boolean hasQueuedReplacement = false;
+        for (int index = 0; index < otherWrites.size(); index++) {
+            RecentWrite other = otherWrites.get(index);
+            boolean isQueued = index >= appliedCount;
+            if (isEqualWrite(other, incoming)) {
+                attemptMicros = Math.max(attemptMicros, isQueued ? incoming.proposalMicros() : other.getApplyMicros());
+            } else if (other.getApplyMicros() >= sendMicros && isReplacement(other, incoming)) {
+                replacedMicros = attemptMicros;
+                hasQueuedReplacement |= isQueued;
             }
-            mayHaveAttempt |= isEqualWrite(other, incoming);
         }
-        if ((mayHaveAttempt || queuedWrites.stream().anyMatch(other -> isEqualWrite(other, incoming)))
-                && queuedWrites.stream().anyMatch(other -> isReplacement(other, incoming))) {
-            throw createChallenge();
+        if (hasQueuedReplacement) {
+            replacedMicros = attemptMicros;
         }
+        if (replacedMicros != NO_ATTEMPT
+                && (attempt.declaration() == Attempt.Declaration.BLOCKING
+                        || isDelayedAttempt(replacedMicros, recentWrites, issueTime, incoming))) {
+            throw RequestException.createChallenge(
+                    "it may be a speculative execution of a write that another client has replaced since");
+        }
+    }
+
+    /**
+     * Returns whether {@code incoming} was delayed, and sent before an equal write was applied at {@code attemptMicros}. A batch
+     * times out only on such evidence. Both estimates are upper bounds of the issue time, so a slow client clock does not pass for a delay.
+     */
+    private static boolean isDelayedAttempt(
+            long attemptMicros, RecentWrites recentWrites, IssueTime issueTime, RecentWrite incoming) {
+        long maxIssueMicros =
+                Math.min(attemptMicros, incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS);
+        return issueTime.latestMicros() <= maxIssueMicros || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
     }
 
     private static List<RecentWrite> listQueuedWrites(RangeState state, PartitionWrite write) {
@@ -74,10 +106,5 @@ final class SpeculationCheck {
         return other.isForeignTo(incoming)
                 && other.mayConflictWith(incoming)
                 && !(other.valueHash() == incoming.valueHash() && other.covers(incoming));
-    }
-
-    private static RequestException createChallenge() {
-        return RequestException.createChallenge(
-                "it may be a speculative execution of a write that another client has replaced since");
     }
 }

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,7 +52,7 @@ final class ChallengedWriteTest {
     private static final RowOperation NORTH = update(1, DEPOT, "north");
     private static final RowOperation SOUTH = update(1, DEPOT, "south");
 
-    private enum Answer {
+    enum Answer {
         APPLIED,
         CHALLENGED,
         INVALID,
@@ -566,6 +567,61 @@ final class ChallengedWriteTest {
         write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
 
         assertThat(write(concurrentWrite, update(1, DEPOT, "BB"))).isEqualTo(Answer.APPLIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // A speculative execution, also from a slow clock.
+        "0, -10, 100, CHALLENGED",
+        "500, -10, 100, CHALLENGED",
+        // Awaited batches: without a delay, also from a slow clock, and with a delay.
+        "0, 1, 5, APPLIED",
+        "500, 1, 5, APPLIED",
+        "0, 1, 100, APPLIED",
+        "500, 1, 100, APPLIED"
+    })
+    void blockingBatchIsChallengedOnlyIfItIsDelayedAndPrecedesAnEqualOnesAnswer(
+            int clockLagMillis, int sendOffsetMillis, int delayMillis, Answer expected) {
+        assertThat(writeRepeatedBatch(clockLagMillis, sendOffsetMillis, delayMillis))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the speculative execution]")
+    void speculativeBatchWithAShortDelayIsChallenged() {
+        assertThat(writeRepeatedBatch(0, -10, 30))
+                .as("answer to the speculative execution")
+                .isEqualTo(Answer.CHALLENGED);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the awaited batch]")
+    void delayedAwaitedBatchBesideAnEqualOneOfAnotherThreadIsApplied() {
+        assertThat(writeRepeatedBatch(0, -10, 100))
+                .as("answer to the awaited batch")
+                .isEqualTo(Answer.APPLIED);
+    }
+
+    /**
+     * Writes a batch, another client's value, and an equal batch.
+     *
+     * @param sendOffsetMillis from the time at which the first batch is applied until the second is sent
+     * @param delayMillis from then until the second arrives
+     */
+    private Answer writeRepeatedBatch(int clockLagMillis, int sendOffsetMillis, int delayMillis) {
+        write(createBatchArrival(clockLagMillis), update(2, DEPOT, "timely"));
+        range.advanceTime(Duration.ofSeconds(1));
+        write(createBatchArrival(clockLagMillis + 60), NORTH);
+        range.advanceTime(Duration.ofMillis(sendOffsetMillis + delayMillis));
+        write(createArrival(OTHER_WRITER, range.getNowMicros()), SOUTH);
+        return write(createBatchArrival(clockLagMillis + delayMillis), NORTH);
+    }
+
+    /** Returns the timestamp of a batch that arrives now, on a connection that shows no delay. */
+    private WriteTimestamp createBatchArrival(int timestampAgeMillis) {
+        long micros = range.getNowMicros() - timestampAgeMillis * 1000L;
+        return createTimestamp(WRITER, micros, Declaration.BLOCKING_BATCH, micros)
+                .withIssueTime(new IssueTime(range.getNowMicros() + 1000, 500));
     }
 
     private WriteTimestamp createBlockingArrival() {

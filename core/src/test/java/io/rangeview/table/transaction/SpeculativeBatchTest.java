@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 final class SpeculativeBatchTest {
     private static final long CLIENT = 5;
     private static final long OTHER_CLIENT = 6;
+    private static final long DELAY_MICROS = 60_000;
 
     private final ScriptedRanges ranges = new ScriptedRanges();
 
@@ -29,6 +30,7 @@ final class SpeculativeBatchTest {
         ranges.deliverAll();
         startBatch(issueTimestamp(OTHER_CLIENT), "later");
         ranges.deliverAll(isRequest(Prepare.class));
+        ranges.advanceTime(DELAY_MICROS);
 
         CompletableFuture<?> result = startBatch(speculation, "first");
         ranges.deliverAll(isRequest(Prepare.class));
@@ -40,6 +42,20 @@ final class SpeculativeBatchTest {
                 .matches(failure -> RequestException.hasCode(failure, RequestException.Code.UNCONFIRMED_ATTEMPT));
     }
 
+    @Test
+    void awaitedBatchRepeatsItsValuesBehindAnotherClientsUnfinishedBatch() {
+        startBatch(issueTimestamp(CLIENT), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "other");
+        ranges.deliverAll(isRequest(Prepare.class));
+
+        CompletableFuture<?> result = startBatch(issueTimestamp(CLIENT), "first");
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.deliverAll();
+
+        assertThat(result).isCompleted();
+    }
+
     private CompletableFuture<?> startBatch(WriteTimestamp timestamp, String depot) {
         return ranges.startTransaction(setDepot(0, timestamp, depot), setDepot(1, timestamp, depot));
     }
@@ -49,7 +65,7 @@ final class SpeculativeBatchTest {
         long micros = ranges.getNowMicros();
         return WriteTimestamp.ofDriver(micros, client)
                 .withIssueTime(new IssueTime(micros, IssueTime.MIN_UNCERTAINTY_MICROS))
-                .withAttempt(
-                        new Attempt(client, micros, Attempt.Declaration.BLOCKING, false, Attempt.Confirmation.NONE));
+                .withAttempt(new Attempt(
+                        client, micros, Attempt.Declaration.BLOCKING_BATCH, false, Attempt.Confirmation.NONE));
     }
 }
