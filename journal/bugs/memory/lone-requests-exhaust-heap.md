@@ -9,10 +9,10 @@ The node exited within 17 s. Conversely, an unpaged result of 45 MB always got `
 
 **Fix.** `MemoryAccounts.allowsOverdraft` is one rule for the node. A read may exceed its account while all accounts leave 35% of the root for a large log entry,
 or while no other large entry, replica read or decoding runs. Those three wait for no request, so no cycle forms, also between nodes. A replica's read waits outside its queue, as does a
-remote reply. A decoding or an unpaged result is refused. A lone unpaged result may now reach 64 MiB, and what exceeds a page stays counted until it is sent.
+remote reply. A decoding or an unpaged result is refused. A lone unpaged result may now reach 64 MiB, and what exceeds both a page and the limit of unsent responses stays counted until it is sent.
 
 Apply never asks. An entry that starts during a large read therefore runs beside it, until that read ends or next grows. Plans, permits of a fixed size, referenced values and backup readers
-do not ask either. They count in the sum.
+do not ask either. They count in the sum. The rule is therefore no hard bound.
 
 **Rejected, without a measurement.** One overdraft for the whole node: a request that holds it for its result would wait for its own next read. Letting apply wait for reads: it blocks a worker.
 

@@ -49,6 +49,8 @@ public enum MemoryUse {
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
     /** Large rows while functions are applied to them. */
     DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),
+    /** Only counts: the part of a connection's unsent responses that exceeds both a page and the node's limit for them. */
+    UNSENT_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),
     LARGE_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 2, 45);
 
     /** The children of the root. No other group can take a group's guarantee, and its leaves share what exceeds their own. */

@@ -67,7 +67,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.format = new WireFormat(queue, usage);
         this.responseMemory = server.responseMemory()
                 .createShare(
-                        usage, () -> requestEviction("it does not read its responses, and others need the memory"));
+                        channel,
+                        usage,
+                        () -> requestEviction("it does not read its responses, and others need the memory"));
         this.segmentBuffer = server.segmentEviction()
                 .registerBuffer(
                         () -> bufferedSegmentBytes,

@@ -90,7 +90,7 @@ public final class CqlServer implements AutoCloseable {
                 new SettledSchema(System.nanoTime()),
                 InFlightUsage.createForNode(options.limits()),
                 new ResponseMemory(
-                        options.limits(), database.getMemoryAccounts().getAccount(MemoryUse.LARGE_RESULTS)),
+                        options.limits(), database.getMemoryAccounts().getAccount(MemoryUse.UNSENT_RESULTS)),
                 new BufferEviction(options.limits().perNode().maxRequestBytes(), 0),
                 new ClientActivity(),
                 new ErrorCounters(),

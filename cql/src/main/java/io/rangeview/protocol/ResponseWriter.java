@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rangeview.protocol.codec.FrameCompression;
@@ -41,6 +42,9 @@ final class ResponseWriter {
     void writeMessage(int streamId, @Nullable UUID traceId, Message message) {
         if (message instanceof com.datastax.oss.protocol.internal.response.Error error) {
             errors.countError(error.code);
+            if (error.code == ErrorCode.OVERLOADED) {
+                memory.handleOverload();
+            }
         }
         writeFrame(streamId, traceId, message, List.of());
     }

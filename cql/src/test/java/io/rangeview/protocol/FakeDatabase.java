@@ -47,6 +47,9 @@ final class FakeDatabase {
     final AtomicInteger timeConfirmationCount = new AtomicInteger();
     final Set<Long> stoppingNodeIds = ConcurrentHashMap.newKeySet();
     final AtomicInteger deferralCheckCount = new AtomicInteger();
+    /** Applies to the node views that are created later. */
+    volatile long memoryRootBytes = Runtime.getRuntime().maxMemory() / 9 * 5;
+
     volatile boolean defersConnections;
     volatile boolean shouldShedClients;
     volatile boolean isMetadataGroupDown;
@@ -89,8 +92,7 @@ final class FakeDatabase {
     }
 
     private final class NodeView implements Database {
-        private final MemoryAccounts memory =
-                new MemoryAccounts(Runtime.getRuntime().maxMemory() / 9 * 5, 1);
+        private final MemoryAccounts memory = new MemoryAccounts(memoryRootBytes, 1);
         private final long nodeId;
 
         NodeView(long nodeId) {

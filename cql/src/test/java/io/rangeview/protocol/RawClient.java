@@ -81,6 +81,11 @@ final class RawClient implements AutoCloseable {
         return input.readByte();
     }
 
+    /** Throws {@link java.io.EOFException} if the connection ends before {@code byteCount} bytes. */
+    void discardBytes(int byteCount) throws IOException {
+        input.skipNBytes(byteCount);
+    }
+
     byte[] readFrameBytes() throws IOException {
         byte[] header = new byte[FrameHeader.BYTES];
         input.readFully(header);

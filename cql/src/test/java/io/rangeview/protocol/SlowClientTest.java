@@ -2,6 +2,7 @@ package io.rangeview.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.datastax.oss.protocol.internal.Compressor;
 import com.datastax.oss.protocol.internal.Frame;
@@ -16,8 +17,10 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.Epoll;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.request.ReadResult;
+import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.schema.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +42,7 @@ final class SlowClientTest {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int VALUE_BYTES = 100_000;
+    private static final int MEBIBYTE = 1 << 20;
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final CqlLimits.InFlight IN_FLIGHT =
             new CqlLimits.InFlight(1000, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES);
@@ -47,7 +51,8 @@ final class SlowClientTest {
     private final TestCluster cluster = new TestCluster(
             1,
             options ->
-                    options.withLimits(new CqlLimits(MAX_REQUEST_BYTES, 100, IN_FLIGHT, IN_FLIGHT, TIMEOUT, TIMEOUT)));
+                    options.withLimits(new CqlLimits(MAX_REQUEST_BYTES, 100, IN_FLIGHT, IN_FLIGHT, TIMEOUT, TIMEOUT)),
+            SocketProvider.selectFastest());
 
     private final List<RawClient> clients = new ArrayList<>();
 
@@ -92,6 +97,56 @@ final class SlowClientTest {
                 "the stalled response is released", () -> cluster.getServer(1).getInFlightBytes() == 0);
     }
 
+    @Test
+    void unreadResultOfTheMaximumSizeFailsNoSmallUnpagedRead() throws IOException {
+        leaveMaximumResultUnread();
+        setRowBytes(MAX_RESPONSE_BYTES / 10);
+
+        assertThat(connectClient(4).exchangeMessage(SELECT))
+                .as("response to the other client")
+                .isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void stalledClientIsClosedOnceAnUnpagedResultIsRefused() throws IOException {
+        leaveMaximumResultUnread();
+        setRowBytes(40 * MEBIBYTE);
+        RawClient client = connectClient(4);
+
+        TestCluster.waitUntil("the other client gets its rows", () -> {
+            try {
+                return client.exchangeMessage(SELECT) instanceof Rows;
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
+    }
+
+    /** At 100 kB/s, the server's socket accepts no bytes for longer than the 5 s after which a connection counts as stalled. */
+    @Test
+    void steadySlowReaderIsNotClosed() throws IOException, InterruptedException {
+        assumeTrue(Epoll.isAvailable(), "only epoll sockets provide TCP_INFO");
+        int rowBytes = 4 * MAX_RESPONSE_BYTES;
+        int stepBytes = 10_000;
+        int stepCount = 80;
+        setRowBytes(rowBytes);
+        RawClient slowClient = connectClient(4);
+        slowClient.sendRequest(0, SELECT);
+        slowClient.readByte();
+        setRowBytes(MAX_RESPONSE_BYTES / 2);
+        RawClient otherClient = connectClient(4);
+
+        for (int step = 0; step < stepCount; step++) {
+            slowClient.discardBytes(stepBytes);
+            otherClient.exchangeMessage(SELECT);
+            Thread.sleep(100);
+        }
+
+        assertThat(catchThrowable(() -> slowClient.discardBytes(rowBytes - stepCount * stepBytes)))
+                .as("failure of the slow connection")
+                .isNull();
+    }
+
     /** A segment of this size takes the server several reads. */
     @Test
     void slowUploadsCloseNoOtherConnection() throws IOException {
@@ -111,6 +166,17 @@ final class SlowClientTest {
         });
 
         assertThat(failure).as("failure of the other connection").isNull();
+    }
+
+    /** Restarts the server with about the memory accounts of the smallest node. */
+    private void leaveMaximumResultUnread() throws IOException {
+        cluster.getServer(1).close();
+        cluster.database.memoryRootBytes = 120 * MEBIBYTE;
+        cluster.startServer(1);
+        setRowBytes(63 * MEBIBYTE);
+        connectClient(4).sendRequest(0, SELECT);
+        TestCluster.waitUntil(
+                "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);
     }
 
     private void setRowBytes(int byteCount) {

@@ -9,8 +9,6 @@ import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
@@ -20,6 +18,7 @@ import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Keyspace;
@@ -53,8 +52,9 @@ final class TestCluster implements AutoCloseable {
     final FakeDatabase database;
     String localSite = "datacenter1";
     private final UnaryOperator<CqlServerOptions> configuration;
-    private final EventLoopGroup loopGroup = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
-    private final List<EventLoop> loops = List.of(loopGroup.next(), loopGroup.next());
+    private final SocketProvider sockets;
+    private final EventLoopGroup loopGroup;
+    private final List<EventLoop> loops;
     private final Map<Long, CqlServer> servers = new HashMap<>();
     private final Map<Long, InetSocketAddress> addresses = new HashMap<>();
 
@@ -63,7 +63,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(int nodeCount, UnaryOperator<CqlServerOptions> configuration) {
+        this(nodeCount, configuration, SocketProvider.createPortable());
+    }
+
+    TestCluster(int nodeCount, UnaryOperator<CqlServerOptions> configuration, SocketProvider sockets) {
         this.configuration = configuration;
+        this.sockets = sockets;
+        loopGroup = new MultiThreadIoEventLoopGroup(2, sockets.ioHandlerFactory());
+        loops = List.of(loopGroup.next(), loopGroup.next());
         ClusterIdentity identity = new ClusterIdentity(UUID.randomUUID(), "test", RANGE_COUNT, 2, nodeCount);
         database = new FakeDatabase(ClusterMetadata.createEmpty(identity).withSchema(createSchema()));
         List<Member> members = new ArrayList<>();
@@ -78,7 +85,8 @@ final class TestCluster implements AutoCloseable {
     void startServer(long nodeId) {
         InetSocketAddress address = addresses.getOrDefault(nodeId, new InetSocketAddress("127.0.0.1", 0));
         CqlServerOptions options = configuration.apply(CqlServerOptions.createDefault(address));
-        CqlServer server = new CqlServer(database.createNodeView(nodeId), loops, NioServerSocketChannel::new, options);
+        CqlServer server =
+                new CqlServer(database.createNodeView(nodeId), loops, sockets.serverChannelFactory(), options);
         servers.put(nodeId, server);
         try {
             addresses.put(nodeId, server.start());

@@ -27,6 +27,7 @@ public final class ResultMemory {
     private final MemoryAccount decodedReplies;
     private final MemoryAccount mediumResults;
     private final MemoryAccount largeResults;
+    private final MemoryAccount unsentResults;
     private final PendingResultMemory readAheadMemory;
 
     /** The large bytes of this request's reservations. Guarded by this. */
@@ -40,6 +41,7 @@ public final class ResultMemory {
         this.decodedReplies = memory.getAccount(MemoryUse.DECODED_REPLIES);
         this.mediumResults = memory.getAccount(MemoryUse.MEDIUM_RESULTS);
         this.largeResults = memory.getAccount(MemoryUse.LARGE_RESULTS);
+        this.unsentResults = memory.getAccount(MemoryUse.UNSENT_RESULTS);
         this.readAheadMemory = new PendingResultMemory(memory.getAccount(MemoryUse.READ_AHEAD_RESULTS));
     }
 
@@ -48,6 +50,7 @@ public final class ResultMemory {
         this.decodedReplies = nodeMemory.decodedReplies;
         this.mediumResults = nodeMemory.mediumResults;
         this.largeResults = nodeMemory.largeResults;
+        this.unsentResults = nodeMemory.unsentResults;
         this.readAheadMemory = nodeMemory.readAheadMemory;
     }
 
@@ -71,6 +74,7 @@ public final class ResultMemory {
             long limitBytes = Math.max(
                     countLargeBytes() + countDecodedBytes(), computeLimit(decodedReplies, countDecodedBytes(), false));
             if (usedBytes > limitBytes
+                    || (hasUnsentResults() && !decodedReplies.hasRoomFor(reservedBytes))
                     || !memory.tryReserveWithOverdraft(decodedReplies, reservedBytes, countDecodedBytes())) {
                 return null;
             }
@@ -105,12 +109,19 @@ public final class ResultMemory {
         return largeBytes > ALLOWED_BYTES_PER_REPLY_BYTE * admittedReplyBytes;
     }
 
+    /** While this is true, no request counts as alone: each gets only what its account can borrow. */
+    private boolean hasUnsentResults() {
+        return unsentResults.getUsedBytes() > 0;
+    }
+
     /**
      * Returns the hard limit, or the lower one at which pages end. A request whose {@code heldBytes} are alone in {@code account}
      * gets the same limit whatever other accounts have borrowed.
      */
-    private static long computeLimit(MemoryAccount account, long heldBytes, boolean isHard) {
-        long limitBytes = account.getUsedBytes() <= heldBytes ? account.getMaxBytes() : account.getLimitBytes();
+    private long computeLimit(MemoryAccount account, long heldBytes, boolean isHard) {
+        long limitBytes = account.getUsedBytes() <= heldBytes && !hasUnsentResults()
+                ? account.getMaxBytes()
+                : account.getLimitBytes();
         return isHard ? limitBytes : Math.min(account.getMaxBytes() / 3 * 2, limitBytes / 4 * 3);
     }
 
@@ -160,7 +171,9 @@ public final class ResultMemory {
 
         /** The fixed limit of a result bounds such a result. */
         private boolean mayOverdraw() {
-            return largeResults.getUsedBytes() <= countLargeBytes() && memory.allowsOverdraft(0, countDecodedBytes());
+            return largeResults.getUsedBytes() <= countLargeBytes()
+                    && !hasUnsentResults()
+                    && memory.allowsOverdraft(0, countDecodedBytes());
         }
 
         private boolean exceedsLargeLimit(boolean isHard) {
