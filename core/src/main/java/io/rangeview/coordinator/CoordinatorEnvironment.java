@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  * @param metadata returns the metadata that the shard's components have been told of
  * @param lacksDiskSpace whether this node leaves its work to other replicas, because its disk is full
  * @param doViewsExceedCache whether this node's view replicas are larger than their cache
+ * @param isLocalViewFresh whether this node's replica of a view range is within the view's {@code max_staleness}
  * @param defersConnections whether new client connections should wait; thread-safe
  */
 public record CoordinatorEnvironment(
@@ -34,10 +35,17 @@ public record CoordinatorEnvironment(
         LongPredicate isSlowNode,
         BooleanSupplier lacksDiskSpace,
         BooleanSupplier doViewsExceedCache,
+        ViewRangePredicate isLocalViewFresh,
         MaintenanceBudget maintenanceBudget,
         Counters counters,
         ShardStatistics statistics,
         MemoryAccounts memory) {
+    /** A condition on one range of a view. */
+    @FunctionalInterface
+    public interface ViewRangePredicate {
+        boolean testRange(int viewId, int viewRange);
+    }
+
     /** Returns this shard's account of {@code use}. */
     MemoryAccount getAccount(MemoryUse use) {
         return memory.getAccount(use, runtime.shardIndex());

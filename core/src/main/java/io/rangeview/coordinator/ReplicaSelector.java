@@ -25,7 +25,8 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * <p>In the first round of a view read, a replica without a recent proof declines. When all do, that round would only
  * quadruple the reads of a cluster that already lags, so reads of that view skip it for a second. A repeated read
- * also leaves that round once it has waited {@link ServiceLimits#MAX_QUEUE_DELAY_NANOS}, because the others could use up its timeout.
+ * also leaves that round once it has waited {@link ServiceLimits#MAX_QUEUE_DELAY_NANOS}, because the others could use up its timeout. For that reason it then goes to this
+ * node, if its replica can answer at once.
  *
  * <p>While the event loops are saturated, a further attempt would use it up too. A read then prefers this node, and accepts any lag within {@code max_staleness}.
  */
@@ -91,13 +92,15 @@ final class ReplicaSelector {
     long findNextReplica(Call call) {
         List<Long> replicaIds = getReplicaIds(call.getRange(), call.getOperation());
         long ownId = environment.runtime().nodeId();
-        boolean returnsToThisNode = call.getAttemptCount() == 1
+        ReadRequest viewRead = call.getOperation().findViewRead();
+        boolean returnsToThisNode = call.getAttemptCount() > 0
                 && call.getDestinationId() != ownId
-                && call.getOperation().findViewRead() != null
+                && viewRead != null
                 && !call.getOperation().startsPage()
-                && areLoopsSaturated.getAsBoolean()
                 && replicaIds.contains(ownId)
-                && !shouldAvoid(ownId);
+                && ((call.getAttemptCount() == 1 && areLoopsSaturated.getAsBoolean() && !shouldAvoid(ownId))
+                        || (hasWaitedLong(call) && !viewRead.isSerial()
+                                && environment.isLocalViewFresh().testRange(viewRead.tableId(), call.getRange())));
         return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
 
@@ -153,11 +156,13 @@ final class ReplicaSelector {
             }
             skipDeadlinesByViewId.remove(call.getOperation().getTableId());
         }
-        long elapsedNanos =
-                environment.runtime().getNowNanos() - call.getAdmission().startNanos();
         return call.isInFirstRound()
                 && !areLoopsSaturated.getAsBoolean()
-                && (call.getAttemptCount() == 0 || elapsedNanos < ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+                && (call.getAttemptCount() == 0 || !hasWaitedLong(call));
+    }
+
+    private boolean hasWaitedLong(Call call) {
+        return environment.runtime().getNowNanos() - call.getAdmission().startNanos() >= ServiceLimits.MAX_QUEUE_DELAY_NANOS;
     }
 
     /** Records a successful read. */

@@ -56,6 +56,7 @@ import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.GateSample;
+import io.rangeview.schema.Table;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -408,6 +409,7 @@ final class Shard {
                 this::shouldAvoid,
                 () -> diskAdmission.shouldAvoid(runtime.nodeId()),
                 viewStore::exceedsScanCache,
+                this::isViewRangeFresh,
                 maintenanceBudget,
                 shared.counters(),
                 statistics,
@@ -436,6 +438,14 @@ final class Shard {
 
     private MemoryAccount getAccount(MemoryUse use) {
         return shared.memory().getAccount(use, runtime.shardIndex());
+    }
+
+    private boolean isViewRangeFresh(int viewId, int viewRange) {
+        Table view = getMetadata().schema().findTable(viewId);
+        return view != null
+                && view.view() != null
+                && shared.gate().getStatus(viewId, viewRange)
+                        .isFresh(runtime.clock(), TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis()));
     }
 
     private GateSample sampleGate(int viewId) {
