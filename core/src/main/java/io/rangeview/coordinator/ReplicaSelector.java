@@ -99,7 +99,8 @@ final class ReplicaSelector {
                 && !call.getOperation().startsPage()
                 && replicaIds.contains(ownId)
                 && ((call.getAttemptCount() == 1 && areLoopsSaturated.getAsBoolean() && !shouldAvoid(ownId))
-                        || (hasWaitedLong(call) && !viewRead.isSerial()
+                        || (hasWaitedLong(call)
+                                && !viewRead.isSerial()
                                 && environment.isLocalViewFresh().testRange(viewRead.tableId(), call.getRange())));
         return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
@@ -162,7 +163,8 @@ final class ReplicaSelector {
     }
 
     private boolean hasWaitedLong(Call call) {
-        return environment.runtime().getNowNanos() - call.getAdmission().startNanos() >= ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+        return environment.runtime().getNowNanos() - call.getAdmission().startNanos()
+                >= ServiceLimits.MAX_QUEUE_DELAY_NANOS;
     }
 
     /** Records a successful read. */

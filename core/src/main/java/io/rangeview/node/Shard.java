@@ -35,6 +35,7 @@ import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.space.DiskPriority;
@@ -56,7 +57,6 @@ import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.GateSample;
-import io.rangeview.schema.Table;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReader;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -444,8 +444,11 @@ final class Shard {
         Table view = getMetadata().schema().findTable(viewId);
         return view != null
                 && view.view() != null
-                && shared.gate().getStatus(viewId, viewRange)
-                        .isFresh(runtime.clock(), TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis()));
+                && shared.gate()
+                        .getStatus(viewId, viewRange)
+                        .isFresh(
+                                runtime.clock(),
+                                TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis()));
     }
 
     private GateSample sampleGate(int viewId) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps a node from passing on a second that only its own clock has reached. After a gap between two ticks, that clock may have
+ * Keeps a node from passing on a second that only its own clock has reached. After a gap between two ticks, or a time without peers, that clock may have
  * jumped, or drifted without a correction. So it reaches no further second until a peer's time has confirmed it.
  */
 final class StallGuard {
@@ -34,7 +34,8 @@ final class StallGuard {
     /** @param hasOtherVoters false if this node's clock decides alone */
     void handleTick(boolean hasOtherVoters) {
         long nowMicros = clock.getMonotonicMicros();
-        if (nowMicros - lastTickMicros > MAX_TICK_GAP_MICROS) {
+        if (nowMicros - lastTickMicros > MAX_TICK_GAP_MICROS
+                || transport.getReachablePeers().isEmpty()) {
             isConfirmed = false;
             stallEndMicros = nowMicros;
         }

@@ -13,6 +13,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
@@ -21,6 +22,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
@@ -191,13 +193,38 @@ final class LeaseRenewalTest {
         int fastIndex = (leaderIndex + 1) % 3;
         Table table = readsView ? VIEW : Shipments.TABLE;
         advanceToMillisOfSecond(100);
-        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
-        cluster.getMachine(fastIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(1800));
+        // The others take the jump for their own suspension, so the lease must outlast an election.
+        cluster.write(Shipments.TABLE, KEY, createAssignment(2));
+        cluster.getMachine(fastIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(1950));
         var _ = cluster.startScan(fastIndex, table);
         cluster.runFor(Duration.ofMillis(400));
 
         assertThat(cluster.countRows(leaderIndex, table)).as("live leases").isOne();
         assertThat(renewLease(leaderIndex)).isTrue();
+    }
+
+    @Test
+    void nodeThatHasDriftedInAPartitionPassesOnNoEarlySecond() {
+        Machine fastMachine = cluster.getMachine((cluster.findLeaderIndex() + 1) % 3);
+        ClusterClock leaderClock = cluster.getMachine(cluster.findLeaderIndex())
+                .getProcess()
+                .getShard(0)
+                .clusterClock();
+        cluster.getCluster().getNetwork().isolate(fastMachine.getAddress());
+        for (int step = 0; step < 100; step++) {
+            cluster.runFor(Duration.ofMillis(100));
+            fastMachine.getProcess().getClock().shiftClocks(Duration.ofMillis(12));
+        }
+
+        cluster.getCluster().getNetwork().healPartitions();
+
+        for (int step = 0; step < 300; step++) {
+            fastMachine.getProcess().getShard(0).clusterClock().reachCurrentSecond();
+            cluster.runFor(Duration.ofMillis(10));
+            assertThat(leaderClock.getCausalTimeMicros() - leaderClock.getTimeMicros())
+                    .as("lead of the time that decides expiries")
+                    .isLessThan(TimeUnit.MILLISECONDS.toMicros(200));
+        }
     }
 
     @Test
