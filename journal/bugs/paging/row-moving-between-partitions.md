@@ -38,6 +38,17 @@ One node had lagged when two others died, so it could reach neither the highest 
 
 `ViewCutOutageTest` has these cases. Five of its six failed before.
 
+## Short-lived referenced values
+
+The same tester had a third to a half of the reads of a view with references refused, without a fault. Clients updated a row's partition key and large value twice in succession.
+The first value lived between two snapshots of `ReplacedValues`, and one such row discards a cut.
+
+Apply now gives each large value of such a table to `ShortLivedValues`, which keeps those that are replaced within 0.5 s for 10 s, within an evicting memory account. Each other value is in several snapshots.
+The search also samples the older snapshots, for a view that lags, and is repeated after the linearizable read, for a base replica that lagged. The tester's load then had no refusal in 120 reads.
+
+It costs those tables a map update for each large value, and the heap of 0.5 s of them. A value can still be lost to a flush or to eviction, and the page then takes a new cut. The effect on the write rate was not measured.
+Tests: `ViewCutTest.returnsReferencedValuesThatLivedBetweenTwoBaseSnapshots`, which failed before, and `ReplacedValuesTest`.
+
 ## Rejected
 
 - Reading again until no row has moved does not end under load.

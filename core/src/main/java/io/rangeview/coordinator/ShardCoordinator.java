@@ -17,6 +17,7 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ReplicaHost;
+import io.rangeview.table.replica.ShortLivedValues;
 import io.rangeview.view.gate.ViewReader;
 import java.time.Duration;
 import java.util.BitSet;
@@ -91,13 +92,14 @@ public final class ShardCoordinator {
             ReplicaHost replicas,
             ViewReader viewReader,
             ReadThrottle readThrottle,
+            ShortLivedValues shortLivedValues,
             Duration requestTimeout) {
         this.environment = environment;
         this.runtime = environment.runtime();
         this.relays = new RelaySelector(environment.runtime(), environment.transport());
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
         this.selector = new ReplicaSelector(environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS);
-        this.replacedValues = new ReplacedValues(runtime);
+        this.replacedValues = new ReplacedValues(runtime, shortLivedValues);
         this.replyReservations =
                 new ReplyReservations(environment.memory(), runtime.loop(), this::startReservedAttempt);
         this.channel = new RequestChannel(

@@ -41,6 +41,8 @@ public enum MemoryUse {
     BUCKET_RESULTS(Group.READS, Scope.NODE, Reaction.WAIT, 1, 15),
     LARGE_BUCKET_READS(Group.READS, Scope.NODE, Reaction.WAIT, 0, 15),
     REFERENCED_VALUES(Group.READS, Scope.NODE, Reaction.WAIT, 2, 30),
+    /** Large values that a view snapshot may reference after their replacement. */
+    SHORT_LIVED_VALUES(Group.READS, Scope.NODE, Reaction.EVICT, 0, 15),
     WAITING_VIEW_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 1, 15),
     /** Large results, from the request for them until they have arrived from another node. */
     REMOTE_REPLIES(Group.READS, Scope.NODE, Reaction.WAIT, 0, 45),

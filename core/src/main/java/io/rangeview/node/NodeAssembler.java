@@ -40,6 +40,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.StoredSchemas;
 import io.rangeview.table.replica.LargeEntryPermits;
 import io.rangeview.table.replica.PartSender;
+import io.rangeview.table.replica.ShortLivedValues;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.gate.ViewReplicaControl;
@@ -87,6 +88,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 maintenanceBucket,
                 new ForwardingPartSender(),
                 new LargeEntryPermits(memory.getAccount(MemoryUse.LARGE_ENTRIES)),
+                new ShortLivedValues(memory.getAccount(MemoryUse.SHORT_LIVED_VALUES)),
                 new OversizedChunkPermits(memory.getAccount(MemoryUse.OVERSIZED_CHUNKS)),
                 faults,
                 counters);

@@ -53,6 +53,7 @@ import io.rangeview.table.replica.RangeMember;
 import io.rangeview.table.replica.ReplicaEnvironment;
 import io.rangeview.table.replica.ReplicaHost;
 import io.rangeview.table.replica.SchemaQuota;
+import io.rangeview.table.replica.ShortLivedValues;
 import io.rangeview.table.replica.StepScheduler;
 import io.rangeview.table.snapshot.FileChunk;
 import io.rangeview.transport.Transport;
@@ -118,6 +119,7 @@ final class Shard {
             MaintenanceBucket maintenanceBucket,
             PartSender partSender,
             LargeEntryPermits largeEntryPermits,
+            ShortLivedValues shortLivedValues,
 
             OversizedChunkPermits chunkPermits,
             FaultInjector faults,
@@ -377,6 +379,7 @@ final class Shard {
                 queueBytes,
                 shared.memory(),
                 shared.largeEntryPermits(),
+                shared.shortLivedValues(),
                 disk,
                 FileChunk.createBufferPool(runtime.shardCount()));
     }
@@ -414,7 +417,8 @@ final class Shard {
                 shared.counters(),
                 statistics,
                 shared.memory());
-        return new ShardCoordinator(environment, replicas, viewReader, readThrottle, options.requestTimeout());
+        return new ShardCoordinator(
+                environment, replicas, viewReader, readThrottle, shared.shortLivedValues(), options.requestTimeout());
     }
 
     private SubscriberEnvironment createSubscriberEnvironment() {

@@ -46,7 +46,7 @@ public final class RequestException extends RuntimeException {
         PENDING_ATTEMPT,
         /** The batch was aborted for the sake of other writes, and another attempt can succeed. */
         BATCH_ABORTED,
-        /** A row's clustering key and referenced value have changed since the view snapshot of the page. */
+        /** A row's view key and referenced value have changed since the view snapshot of the page. */
         REFERENCE_KEY_CHANGED,
         /** See {@link #createChallenge}. */
         UNCONFIRMED_ATTEMPT,

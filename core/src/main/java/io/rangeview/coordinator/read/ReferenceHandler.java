@@ -95,11 +95,11 @@ public record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replace
     }
 
     /** The replica that answered the {@link RangeRequest.CellRead} may have lagged, or not have held the row's range. */
-    private static ReadResult readValuesOrCurrentRow(
+    private ReadResult readValuesOrCurrentRow(
             BaseReplica replica, StoreReader snapshot, ViewFunction view, RangeRequest.CurrentRowRead request) {
         List<byte @Nullable []> values = new ArrayList<>();
         for (ReferencedCell cell : request.cells()) {
-            byte[] value = cell.findValue(snapshot);
+            byte[] value = findValue(snapshot, cell, request.viewRead());
             if (value == null) {
                 ReadRequest viewRead = request.viewRead();
                 long nowSeconds = replica.computeReadSeconds(snapshot, viewRead.nowSeconds());

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferencingResult {
     private static final String KEY_CHANGE_MESSAGE =
-            "A row's clustering key and referenced value have changed since the view snapshot of this page; retry the read";
+            "A row's view key and referenced value have changed since the view snapshot of this page; retry the read";
 
     private final ReadRequest request;
     private final ReadResult result;

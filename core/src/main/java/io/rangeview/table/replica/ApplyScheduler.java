@@ -54,6 +54,7 @@ final class ApplyScheduler {
     private final long maxRunningBytes;
     private final MemoryAccount memory;
     private final LargeEntryPermits largeEntryPermits;
+    private final ShortLivedValues shortLivedValues;
     private final CoalescedTask dispatcher;
     private final ApplyPacer pacer;
     private final ApplyQueue leaderQueue;
@@ -94,7 +95,9 @@ final class ApplyScheduler {
             Store store,
             long maxRunningBytes,
             MemoryAccount memory,
-            LargeEntryPermits largeEntryPermits) {
+            LargeEntryPermits largeEntryPermits,
+            ShortLivedValues shortLivedValues) {
+        this.shortLivedValues = shortLivedValues;
         this.largeEntryPermits = largeEntryPermits;
         this.maxRunningBytes = maxRunningBytes;
         this.runtime = runtime;
@@ -218,7 +221,7 @@ final class ApplyScheduler {
         do {
             Work work = works.get(appliedCount++);
             if (work.isLeader() && !appliedWorks.isEmpty() && isAnswerDue(lastAnswerNanos)) {
-                store.write(writes);
+                storeWrites(writes);
                 List<AppliedWork> storedWorks = List.copyOf(appliedWorks);
                 runtime.loop().execute(() -> storedWorks.forEach(this::finishWork));
                 byteCount += writes.getByteCount();
@@ -232,8 +235,13 @@ final class ApplyScheduler {
         } while (appliedCount < works.size()
                 && byteCount + writes.getByteCount() < MAX_TASK_BYTES
                 && !isTimeUp.getAsBoolean());
-        store.write(writes);
+        storeWrites(writes);
         return new TaskResult(appliedWorks, appliedCount, byteCount + writes.getByteCount());
+    }
+
+    private void storeWrites(WriteSet writes) {
+        shortLivedValues.recordWrites(writes, runtime.getNowNanos());
+        store.write(writes);
     }
 
     private AppliedWork applyEntries(

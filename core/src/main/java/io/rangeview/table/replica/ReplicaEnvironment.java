@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  * @param metadataSupplier returns the metadata that the shard's components have been told of
  * @param queueBytes the size limit of the entries that are being applied, however many ranges share it
  * @param largeEntryPermits shared by all shards
+ * @param shortLivedValues shared by all shards
  */
 public record ReplicaEnvironment(
         ShardRuntime runtime,
@@ -36,6 +37,7 @@ public record ReplicaEnvironment(
         long queueBytes,
         MemoryAccounts memory,
         LargeEntryPermits largeEntryPermits,
+        ShortLivedValues shortLivedValues,
         DiskReservations disk,
         BufferPool fileBuffers) {
     ClusterMetadata getMetadata() {

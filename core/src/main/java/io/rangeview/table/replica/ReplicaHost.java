@@ -101,7 +101,8 @@ public final class ReplicaHost {
                 store,
                 environment.queueBytes(),
                 environment.getAccount(MemoryUse.APPLY_TASKS),
-                environment.largeEntryPermits());
+                environment.largeEntryPermits(),
+                environment.shortLivedValues());
         this.checkpointer = new IdleCheckpointer(applyScheduler);
         this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, store, this::findReplica);

@@ -64,7 +64,7 @@ public final class LargeCells {
                 .getArray();
     }
 
-    static long getValueHash(Cell reference) {
+    public static long getValueHash(Cell reference) {
         return new ByteReader(reference.array(), reference.payloadOffset(), reference.payloadLength()).readLong();
     }
 

@@ -135,7 +135,7 @@ final class PageSnapshotTest {
 
         assertThat(readAllIds(firstResult)).isEqualTo(ALL_IDS.subList(0, ROW_COUNT - 1));
         setVersion(ROW_COUNT - 2, -1);
-        assertUnavailable(firstResult, "clustering key and referenced value have changed");
+        assertUnavailable(firstResult, "view key and referenced value have changed");
     }
 
     private void createView(int bucketCount, boolean hasReferences, boolean isReversed) {

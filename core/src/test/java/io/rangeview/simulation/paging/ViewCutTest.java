@@ -44,6 +44,7 @@ final class ViewCutTest {
     private Table view;
     private int manifestBytes;
     private boolean isMoving;
+    private boolean changesManifests;
 
     @ParameterizedTest(name = "{0} buckets, references: {1}, manifest of {2} bytes, scan: {3}, serial: {4}")
     @CsvSource({
@@ -95,6 +96,18 @@ final class ViewCutTest {
     }
 
     @Test
+    void returnsReferencedValuesThatLivedBetweenTwoBaseSnapshots() {
+        createView(1, true, LARGE_MANIFEST_BYTES);
+        changesManifests = true;
+        startMoves();
+        cluster.runFor(Duration.ofMillis(500));
+
+        for (int round = 0; round < 3; round++) {
+            assertThat(readCut(openCut())).isEqualTo(ALL_IDS);
+        }
+    }
+
+    @Test
     void refusesToReadAfterTheLossOfASnapshot() {
         createView(1, false, 10);
         ViewCut cut = openCut();
@@ -122,7 +135,8 @@ final class ViewCutTest {
     }
 
     private void moveRow(int id) {
-        RowOperation move = ShipmentCluster.createUpsert(0, random.nextInt(DRIVER_COUNT), manifestBytes);
+        int byteCount = changesManifests ? random.nextInt(2000, 8000) : manifestBytes;
+        RowOperation move = ShipmentCluster.createUpsert(0, random.nextInt(DRIVER_COUNT), byteCount);
         var _ = cluster.startWrite(cluster.getMachine(id % NODE_COUNT), id, List.of(move))
                 .thenRun(() -> {
                     if (isMoving) {
