@@ -36,6 +36,7 @@ client that has raised its timeout.
 | Over a link of 8 Mbit/s, 735 of 1,362 results were wrong, as in 0.4.0 | Timely responses waited in queues | Counting the time since the queue was empty left 582 wrong, and its measured speed 390. Adding the kernel's round trip left 254, and was removed. A response now waits in the guard until the socket has room, and its age is checked then. See below |
 | A link failed for 11 s, passed 15 KB and failed again: 89 to 107 acknowledged inserts were missing, with default settings | The silence counted as an idle client, while the requests that reused the ids were still in its socket | Silence counts only while `LinkProbe`'s frames are acknowledged, no request is incomplete, and the client's retransmission backoff is over. Three runs lost none. The probes alone left 95 and 99 missing, because that fault passes pure acknowledgements |
 | After one retransmission at any earlier time, a request of 32 s took 65 s (an independent model tester, write order) | The first probe took that retransmission for a current one, and the wait for the response for a backoff | The backoff counts from `tcpi_last_data_sent`, which no retransmission follows. If another slow response was sent since, one response can still be held for as long as that one took |
+| The failing link still lost about 100 inserts in 4 of 23 further runs, at least twice without a retransmission by the node | From the code: input that ended within a frame's header counted as complete | It counts as incomplete (`FrameSplitterTest`) |
 
 ## A rule that needs no timeout
 

@@ -83,7 +83,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 format,
                 usage,
                 readWindow,
-                new LinkProbe(channel, responses, () -> getIncompleteInputNumber() != 0),
+                new LinkProbe(channel, responses, this::hasIncompleteRequest),
                 queue::setReadingSuspended,
                 this::closeWhenIdle);
         this.splitter = new FrameSplitter(channel.alloc(), this);
@@ -232,6 +232,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         SegmentReader segments = format.getSegmentReader();
         long frameNumber = splitter.getIncompleteFrameNumber();
         return frameNumber != 0 || segments == null ? frameNumber : -segments.getIncompleteSegmentNumber();
+    }
+
+    private boolean hasIncompleteRequest() {
+        return getIncompleteInputNumber() != 0 || splitter.hasIncompleteHeader();
     }
 
     /**

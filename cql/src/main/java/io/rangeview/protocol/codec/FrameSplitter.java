@@ -61,6 +61,10 @@ public final class FrameSplitter {
         return partialFrame != null || bytesToSkip > 0 ? headerCount : 0;
     }
 
+    public boolean hasIncompleteHeader() {
+        return partialHeader.isReadable();
+    }
+
     public boolean isClosed() {
         return isClosed;
     }
