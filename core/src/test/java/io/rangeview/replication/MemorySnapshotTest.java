@@ -2,6 +2,7 @@ package io.rangeview.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine is reverted to a snapshot of its running node. {@link GroupHistory} fails if two replicas apply different entries. */
 final class MemorySnapshotTest {
@@ -66,6 +68,37 @@ final class MemorySnapshotTest {
         cluster.runForMillis(2000);
 
         assertThat(reverted.oldDiskReason).contains("old copy");
+    }
+
+    /** Either the hypervisor advances the monotonic clock, or it reverts the clocks of both reachable voters. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedFailure(message = "[all replicas apply the same entry at index 3]")
+    void revertWithoutAClockDifferenceElectsNoLeader(boolean areBothReverted) {
+        TestCluster cluster = createCluster(1, 3);
+        TestNode leader = cluster.nodes.getFirst();
+        TestNode lagging = cluster.nodes.get(1);
+        TestNode reverted = cluster.nodes.getLast();
+        cluster.network.partition(List.of(lagging.address), List.of(reverted.address));
+        TestNode continuation = replaceByContinuation(cluster, reverted);
+        cluster.network.isolate(lagging.address);
+        if (areBothReverted) {
+            lagging.process.takeSnapshot();
+        }
+        cluster.commitCommands(0, 5);
+        continuation.process.cutPower();
+        leader.process.cutPower();
+        cluster.runForMillis(5000);
+        cluster.nodes.set(cluster.nodes.indexOf(continuation), reverted);
+
+        reverted.process.revertToSnapshot(areBothReverted);
+        if (areBothReverted) {
+            lagging.process.revertToSnapshot(true);
+        }
+        cluster.network.healPartitions();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.findLeader(0)).as("leader without the current nodes").isNull();
     }
 
     @Test

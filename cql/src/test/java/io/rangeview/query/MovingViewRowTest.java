@@ -79,6 +79,27 @@ final class MovingViewRowTest {
         assertThat(database.reads).hasSize(readCount + 1);
     }
 
+    /** A cut retains its snapshots until it is closed, so a read-ahead of any age is valid. */
+    @Test
+    void keepsADelayedReadAheadOfACut() {
+        String query = "SELECT id FROM by_eta WHERE depot IN (0, 1, 2)";
+        List<Object> expectedIds = fixture.selectValues(query);
+        int readCount = database.reads.size();
+        fixture.executeQuery("UPDATE loads SET depot = 0 WHERE id = " + 2 * ROW_COUNT);
+        PartitionWrite move = database.writes.getLast();
+        fixture.executeQuery("UPDATE loads SET depot = 2 WHERE id = " + 2 * ROW_COUNT);
+        database.reads.clear();
+        database.readListener = () -> {
+            fixture.monotonicNanos += TimeUnit.MILLISECONDS.toNanos(200);
+            database.applyWrite(move);
+        };
+
+        assertThat(fixture.selectValues(query)).hasSize(3 * ROW_COUNT).isEqualTo(expectedIds);
+        assertThat(database.reads).hasSize(readCount).allMatch(read -> read.retention() == SnapshotRetention.CUT);
+        assertThat(fixture.selectValues("SELECT depot FROM loads WHERE id = " + 2 * ROW_COUNT))
+                .containsExactly(0);
+    }
+
     @Test
     void readsThePageAgainAsSerialIfItsSnapshotIsOlderThanAnExpiry() {
         database.failureRule = request ->

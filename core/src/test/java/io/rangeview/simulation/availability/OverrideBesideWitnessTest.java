@@ -17,10 +17,13 @@ import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.log.RaftLogOptions;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,19 +31,12 @@ import org.junit.jupiter.api.Test;
 final class OverrideBesideWitnessTest {
     private static final int ROW_COUNT = 20;
 
-    private final ShipmentCluster cluster = new ShipmentCluster(
-            1,
-            new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 9, ReplicaLayout.TWO_WITNESSES),
-            NodeOptions.DEFAULT,
-            ShipmentCluster.LARGE_LOG_OPTIONS);
-
-    private final List<Machine> voters =
-            cluster.getCluster().getLatestMetadata().ranges().getFirst().getVoters().stream()
-                    .map(nodeId -> findMachine(cluster, nodeId))
-                    .toList();
+    private ShipmentCluster cluster;
+    private List<Machine> voters;
 
     @Test
     void survivorTakesTheWritesOfTheWitness() {
+        startCluster(ShipmentCluster.LARGE_LOG_OPTIONS);
         Machine survivor = voters.get(2);
         survivor.stop();
         cluster.writeRows(voters.getFirst(), ROW_COUNT, 1, 10);
@@ -56,6 +52,7 @@ final class OverrideBesideWitnessTest {
 
     @Test
     void copyReplacesTheEntriesOfADeposedLeaderAndSurvivesACrash() {
+        startCluster(ShipmentCluster.LARGE_LOG_OPTIONS);
         Machine survivor = voters.getFirst();
         cluster.writeRows(survivor, ROW_COUNT, 1, 10);
         cluster.getCluster()
@@ -84,6 +81,36 @@ final class OverrideBesideWitnessTest {
         overrideRange(survivor);
 
         assertThat(readDrivers(survivor)).hasSize(ROW_COUNT).containsOnly(2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the override]")
+    void survivorTakesTheWritesThatFollowAGapInTheLogOfTheWitness() {
+        startCluster(new RaftLogOptions(64 << 10, 512 << 10, 1 << 20, 0));
+        Machine survivor = voters.get(2);
+        survivor.stop();
+        IntStream.range(0, 800).forEach(_ -> cluster.writeRows(voters.getFirst(), 1, 1, 8000));
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.writeRows(voters.getFirst(), ROW_COUNT, 2, 10);
+        cluster.runFor(Duration.ofSeconds(1));
+        Stream.of(0, 1, 3).map(voters::get).forEach(Machine::retire);
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        overrideRange(survivor);
+
+        assertThat(readDrivers(survivor)).as("rows after the override").hasSize(ROW_COUNT);
+    }
+
+    private void startCluster(RaftLogOptions logOptions) {
+        cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 9, ReplicaLayout.TWO_WITNESSES),
+                NodeOptions.DEFAULT,
+                logOptions);
+        voters = cluster.getCluster().getLatestMetadata().ranges().getFirst().getVoters().stream()
+                .map(nodeId -> findMachine(cluster, nodeId))
+                .toList();
     }
 
     private static boolean isCopyPending(Machine machine) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.Manifest;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -69,6 +71,26 @@ final class LostArchiveFileTest {
         assertThat(listIntactRounds().findRound(nextBackupMicros))
                 .as("round at the start of the next backup")
                 .isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[round of a time after the lost file]")
+    void theTimesAfterALostFileAreNotListedWithoutAnArchiveJob() {
+        long jobId = ArchiveFixtures.startArchive(cluster);
+        cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
+        long lostMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        BackupFixtures.submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.CANCELLED));
+        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".changes")))
+                .isTrue();
+
+        cluster.runFor(Duration.ofMinutes(5));
+
+        assertThat(ArchiveFixtures.runRestore(cluster, lostMicros, "copy").state())
+                .isEqualTo(JobState.FAILED);
+        assertThat(listIntactRounds().findRound(lostMicros))
+                .as("round of a time after the lost file")
+                .isNull();
     }
 
     private ArchiveSeries listIntactRounds() {

@@ -25,6 +25,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -242,6 +243,20 @@ final class LeaseRenewalTest {
         assertThat(cluster.countRows((leaderIndex + 1) % 3, Shipments.TABLE))
                 .as("live leases")
                 .isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[renewal before the expiry]")
+    void fastLeaderRenewsALeaseThatHasNotExpired() {
+        int leaderIndex = cluster.findLeaderIndex();
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        cluster.getMachine(leaderIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(1800));
+        cluster.runFor(Duration.ofMillis(20));
+
+        boolean isRenewed = renewLease(leaderIndex);
+
+        assertThat(isRenewed).as("renewal before the expiry").isTrue();
     }
 
     /** Each node's clocks stop for up to 0.9 s, which no peer takes for a pause. */

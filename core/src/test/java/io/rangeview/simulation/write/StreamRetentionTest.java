@@ -2,6 +2,7 @@ package io.rangeview.simulation.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.metrics.Counters;
@@ -19,6 +20,8 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.stream.ResultChange;
+import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -80,6 +83,26 @@ final class StreamRetentionTest {
     @Test
     void anotherReplicaServesWhatTheLocalOneHasTrimmed() {
         cluster.writeRows(machine, 10, 1, 900);
+        trimLocalStream();
+
+        assertThat(readChanges(firstCursor)).hasSize(11);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the read]")
+    void cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesAreSlow() {
+        cluster.writeRows(machine, 10, 1, 900);
+        trimLocalStream();
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.REQUEST);
+
+        Throwable failure = catchThrowable(() -> readChanges(firstCursor));
+
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        assertThat(readChanges(firstCursor)).hasSize(11);
+        assertThat(String.valueOf(failure)).as("failure of the read").doesNotContain("The cursor has expired");
+    }
+
+    private void trimLocalStream() {
         cluster.runFor(Duration.ofSeconds(1));
         SimulatedStore store = machine.getDisk().getBaseStore();
         store.write(new ImageLog(
@@ -87,8 +110,6 @@ final class StreamRetentionTest {
                         new RangeKeyspace(new RangeLayout(1), 0),
                         ChangeStreams.getChangeLogId(firstCursor.streamId()))
                 .planTrim(0, 0, 0));
-
-        assertThat(readChanges(firstCursor)).hasSize(11);
     }
 
     private List<ResultChange> readChanges(ChangeCursor cursor) {

@@ -19,6 +19,7 @@ import io.rangeview.table.command.Command;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.DriftException;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,6 +110,20 @@ final class ExpiryTest {
         assertThat(range.listRecords(TestRange.TABLE_ID)).isEmpty();
         range.write(10, assignText(1, NOTE, "old"));
         assertThat(range.readRows(NOTE)).containsExactly("old");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the older write]")
+    void olderWriteDoesNotFollowAPurgedTombstone() {
+        range.write(20, withTtl(1, insert(1)), withTtl(1, assignText(1, NOTE, "new")));
+        range.advanceTime(Duration.ofSeconds(1));
+        range.expireRows();
+        range.advanceTime(Duration.ofDays(10));
+        range.expireRows();
+
+        range.write(10, assignText(1, NOTE, "old"));
+
+        assertThat(range.readRows(NOTE)).as("rows after the older write").isEmpty();
     }
 
     @Test

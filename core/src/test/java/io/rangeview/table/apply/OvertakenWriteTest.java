@@ -706,6 +706,21 @@ class OvertakenWriteTest {
     }
 
     @Test
+    @ExpectedFailure(message = "[value after the awaited write]")
+    void awaitedWriteIsStoredOrRefusedAfterASmallStepOfItsClock() {
+        write(createPipelined(20_000), update(1, DEPOT, "south"));
+        range.advanceTime(Duration.ofMillis(21));
+        WriteTimestamp steppedTimestamp =
+                createPipelined(1000).withIssueTime(new IssueTime(NOW_MICROS + 1000, IssueTime.MIN_UNCERTAINTY_MICROS));
+
+        boolean isRefused = write(steppedTimestamp, update(1, DEPOT, "north")) != null;
+
+        assertThat(range.readRows(DEPOT))
+                .as("value after the awaited write")
+                .containsExactly(isRefused ? "south" : "north");
+    }
+
+    @Test
     void writeBeforeAnOvertakenWriteLosesWhereThatOneHasLost() {
         write(createPipelined(3), update(1, NOTE, "third"));
         write(createOfOtherWriter(), update(1, DEPOT, "other"));

@@ -175,8 +175,10 @@ final class TransactionOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0", "30"})
-    void overtakenBatchReplacesOnlyWhatCertainlyPrecededItInItsOvertakesPartition(int pauseMillis) {
+    @CsvSource({"0, false, true", "30, false, false", "0, true, true", "30, true, true", "3000, true, false"})
+    void overtakenBatchReplacesOnlyWhatCertainlyPrecededItInItsOvertakesPartition(
+            int pauseMillis, boolean isNodeSilent, boolean isRefused) {
+        ranges.answersSurveys = !isNodeSilent;
         ranges.coordinatorOffsetMicros = 20_000;
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 0, 3);
         ranges.deliverAll();
@@ -189,7 +191,7 @@ final class TransactionOrderTest {
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        if (pauseMillis == 0) {
+        if (isRefused) {
             assertRefused(result);
             assertThat(readDepots()).containsExactly("acknowledged", null);
         } else {
@@ -213,8 +215,10 @@ final class TransactionOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0", "30"})
-    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOneOrIsRefused(int pauseMillis) {
+    @CsvSource({"0, false, true", "30, false, false", "0, true, true", "30, true, true", "3000, true, false"})
+    void overtakenBatchOfASlowCoordinatorReplacesAnAcknowledgedOneOrIsRefused(
+            int pauseMillis, boolean isNodeSilent, boolean isRefused) {
+        ranges.answersSurveys = !isNodeSilent;
         startBatch(createTimestamp(OTHER_CLIENT, 0), "acknowledged", 1, 3);
         ranges.deliverAll();
         ranges.advanceTime(1000L * pauseMillis);
@@ -224,10 +228,10 @@ final class TransactionOrderTest {
         ranges.deliverAll(isOfAttempt(2));
         ranges.deliverAll();
 
-        if (pauseMillis == 0) {
+        if (isRefused) {
             assertRefused(result);
         }
-        assertThat(readDepots()).containsExactly("later", pauseMillis == 0 ? "acknowledged" : "overtaken");
+        assertThat(readDepots()).containsExactly("later", isRefused ? "acknowledged" : "overtaken");
     }
 
     /** The other client's batch shares the partition of the overtake, or only the other one. */
