@@ -22,6 +22,7 @@ import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.request.ReadResult;
 import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.schema.Values;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -104,6 +105,17 @@ final class SlowClientTest {
 
         assertThat(connectClient(4).exchangeMessage(SELECT))
                 .as("response to the other client")
+                .isInstanceOf(Rows.class);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[first response to the large unpaged read]")
+    void unreadResultOfTheMaximumSizeFailsNoLargeUnpagedRead() throws IOException {
+        leaveMaximumResultUnread();
+        setRowBytes(40 * MEBIBYTE);
+
+        assertThat(connectClient(4).exchangeMessage(SELECT))
+                .as("first response to the large unpaged read")
                 .isInstanceOf(Rows.class);
     }
 

@@ -2,6 +2,7 @@ package io.rangeview.simulation.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.coordinator.Database;
@@ -19,6 +20,7 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.cluster.StoredRows;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,30 @@ final class ViewCutOutageTest {
 
         assertThatThrownBy(() -> readIds(otherMachine, listAllDrivers()))
                 .hasRootCauseInstanceOf(RequestException.class);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[ids under a raised max_staleness]")
+    void returnsEachRowOnceIfNoReplicasAgreeUnderARaisedMaxStaleness() {
+        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
+        loseMajority(Duration.ofSeconds(3));
+
+        for (Machine coordinator : listLiveMachines()) {
+            assertThat(readIds(coordinator, listAllDrivers()))
+                    .as("ids under a raised max_staleness")
+                    .isEqualTo(ALL_IDS);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure within max_staleness]")
+    void answersWithinTheDefaultMaxStalenessIfNoReplicasAgree() {
+        moveRowsBehindLaggingNode(Schema.DEFAULT_MAX_STALENESS_MILLIS);
+        loseMajority(Duration.ofSeconds(3));
+
+        assertThat(catchThrowable(() -> readIds(otherMachine, listAllDrivers())))
+                .as("failure within max_staleness")
+                .isNull();
     }
 
     @Test
