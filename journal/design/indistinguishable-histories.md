@@ -98,7 +98,7 @@ The fix for a busy range has a cost. After a session has set a timestamp up to 2
 
 ## Four refusals that a sixth review proposed
 
-These were judged by reasoning, and not built. No second model has checked this section.
+These were judged by reasoning, and not built.
 
 | Case | Proposal | Why not |
 | --- | --- | --- |
@@ -106,6 +106,15 @@ These were judged by reasoning, and not built. No second model has checked this 
 | A speculative execution after `TRUNCATE` | Time out a Java write that repeats an earlier one with a timestamp before the removal | The open case has no timely request, which is every request of a slow clock. A program that truncates and inserts the same rows again, as test fixtures do, would fail each time without a fault |
 | Two late attempts | Require Python's answer to echo a consistency level | Release 0.4.0 documents that an application confirms a write by sending it again with the same timestamp. That request has the bytes of a second late attempt, so refusing one refuses the other |
 | An omitted field | Refuse values without the new field | A program that has never heard of the field sends the same value, so every running Python application would stop at `ALTER TYPE ADD` |
+
+Another model then checked this section. The README lists only what holds as a limit of any server.
+
+| Case | Verdict |
+| --- | --- |
+| Java's retry | Holds only if the first attempt reaches no node that can tell the majority. It does not cover `Unprepared` after a restart, where a node has received that attempt |
+| A speculative execution after `TRUNCATE` | Holds only for slow clocks. For other clients, the timeout is left to try |
+| Two late attempts | An argument of compatibility with 0.4.0, not an impossibility. The echo is left to try |
+| An omitted field; a resend without a timestamp | Both hold: the only refusal would fail ordinary work without a fault or a race |
 
 ## The 23 wrong answers of 0.3.0
 

@@ -125,7 +125,7 @@ One signal is untried: an address with a single control connection in the whole 
 
 ### Wrong answers
 
-No second model has checked these arguments, and none of these refusals was built in this form.
+None of these refusals was built in this form. A second model's [verdicts](#a-second-models-verdicts) follow.
 
 | Case | First history | Second history | What a fix must refuse |
 | --- | --- | --- | --- |
@@ -139,3 +139,18 @@ No second model has checked these arguments, and none of these refusals was buil
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
 - Without the jar, a write with an evicted overtake is still placed by times, and challenged. If that overtake has changed only other cells, the write can follow a foreign one: 1 of 1,200 histories with lists and evictions.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.
+
+### A second model's verdicts
+
+It wrote none of these rules, and checked them by reasoning. An argument holds if equal inputs need different answers. If a refusal is right in both histories, and meets only concurrent writes to one row, the argument is one of cost.
+
+| Case | Verdict | Fix left to try |
+| --- | --- | --- |
+| Python's appends | Holds: no order is right in both histories, so the refusal is | The count of control connections, for a host with one process |
+| Conditional order | **Only a cost.** Concurrent threads permit either order, so the pipeline's order is right for them too. Only a clock that steps back needs the other, and its write arrives after the answer to Z | Use the jar's merge if W arrived before Z was answered, and otherwise refuse. The 71 of 1,500 are from a rule without the merge; with it, the jar had 0 of 7,281 and 77 of 4,212 |
+| A condition that fails for a later write | **Only a cost.** `Invalid` is right in both histories, and meets only the race | Refuse a late write whose condition fails on a cell that its overtake has changed |
+| A read between the writes | **Only a cost.** When W arrives, the cluster has served the read in one history and not in the other | Refuse W's remaining cells after a read of its row. That needs a mark from the replica that served it |
+| Timestamps that step back | Holds for the refusal of a long delay: no order is right in both. The silent loss after a short step is **only a cost** | Refuse a write that arrives after the answer to a later one of its cell, unless its driver declares a monotonic generator |
+| Tombstones after 10 days | **Only a cost.** The inputs differ, and the range has discarded the difference | Keep the highest purged timestamp and a filter of the purged keys, and refuse only an older write that matches |
+
+`OvertakenWriteTest` has expected failures for conditional order, the read and the step, and `ExpiryTest` for the tombstone.

@@ -13,6 +13,6 @@
 
 **Rejected.** A check in `backup --list` needs a listing for each range of each series within one request.
 
-**Test.** `LostArchiveFileTest`.
+**Test.** `LostArchiveFileTest`. Its case without an archive job is expected to fail.
 
 **Cost.** One listing for each range every two minutes. Times stay listed until the check, and for good in a location that no archive job uses.

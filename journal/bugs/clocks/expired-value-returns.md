@@ -17,7 +17,7 @@ The second travels in a keep-alive frame, whose payload 0.4.0 ignores, at most o
 half a second exceed that, as does the tolerated drift during a round of votes among 60 nodes. It also left out the later pages of a view.
 
 **A bug of this fix,** found by another independent model tester: one node whose clocks jumped by 1.8 s, or drifted by 8% during a stop of 22 s, made all nodes hide values up to 1.7 s early.
-A third tester showed the same after a partition. After a gap of 300 ms between its ticks, or a time without peers, a node now passes on no second of its own until a peer has confirmed its time (`StallGuard`). Its reads of such an expiry wait for that, and so do its removals, which 0.4.0 also made early. Its conditions still use its own time.
+A third tester showed the same after a partition. After a gap of 300 ms between its ticks, or a time without peers, a node now passes on no second of its own until a peer has confirmed its time (`StallGuard`). Its reads of such an expiry wait for that, and so do its removals, which 0.4.0 also made early. Its conditions still use its own time: `LeaseRenewalTest.fastLeaderRenewsALeaseThatHasNotExpired` is expected to fail.
 
 **Rejected.** Hiding a value only after a log entry of its second needs an entry each second in every range, and a proof of a view would have to carry that time for each range.
 Raising the cluster time itself would hide a pause from `PauseGuard`. Making only conditions wait leaves two reads that disagree. The first test of the batch passed without

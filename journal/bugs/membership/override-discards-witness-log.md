@@ -22,6 +22,6 @@ existed, under a schema that may be missing. The survivor logs it. A witness tha
 **Follow-up.** An independent model tester (disks) lost 3,400 of 4,000 rows within 10 s of the survivor's start. The wait was skipped for an unreachable survivor, and a node that replays its log counts as that.
 Only the survivor's own status now ends the wait. Without `--keep`, it must also have opened the range, and reach each other live member.
 
-**Tests.** `OverrideBesideWitnessTest`, `RangeOverrideTest`.
+**Tests.** `OverrideBesideWitnessTest`, whose case with a gap is expected to fail, and `RangeOverrideTest`.
 
 **Cost.** The override waits for the copy, and at least a second after the survivor's start. A survivor with a full disk needs space first. Members of such a range exchange two small messages a second.

@@ -19,6 +19,8 @@ No check can close that interval. Take damage to a row just after its range's sc
 all nodes get the same input, and a second scan only moves the interval. The second history is the ordinary loss of a sole replica, which the operator has asked for. The first has the same outcome: the damage is refused
 once it is detected, and the removal does not touch the unreachable node's disk. This is an argument, and has no test.
 
+**Checked** by a second model: it holds. A row can change between its last read and the commit, however close those are, and nothing reports that. Scanning again would only shorten the interval.
+
 **Tests.** The four `SingleReplicaTest` cases that name the survivor check, `JoiningNodeRemovalTest`, `StatusExchangeTest.pollsEachSurvivorCheckOnItsOwnNode`.
 One of them fails for each of these when it is removed: the scan, the disk's verification, the wait for unconfirmed writes, and the admin API's call.
 

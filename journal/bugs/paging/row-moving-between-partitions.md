@@ -36,7 +36,7 @@ One node had lagged when two others died, so it could reach neither the highest 
 - A view range without a reachable replica fails only a read that gets to it. One whose reachable replicas are all not ready still fails the first page of a scan.
 - An isolated node refused its own requests to release snapshots, so each cut stayed open until its timeout.
 
-`ViewCutOutageTest` has these cases. Five of its six failed before.
+`ViewCutOutageTest` has these cases. Five of its first six failed before. Two more are expected to fail: the wrong result with a warning, and the early refusal.
 
 ## Short-lived referenced values
 
@@ -61,7 +61,7 @@ Tests: `ViewCutTest.returnsReferencedValuesThatLivedBetweenTwoBaseSnapshots`, wh
 
 ## Across pages
 
-A result of several pages can still omit or repeat such a row. No server can exclude that for all clients. Let a page end after `north`, let a row then move from `south` to `north`, and let the client pause
+A result of several pages can still omit or repeat such a row. No server can answer all such reads correctly. Let a page end after `north`, let a row then move from `south` to `north`, and let the client pause
 for longer than `max_staleness`. The next page has four choices:
 
 | It | And so |
@@ -73,6 +73,9 @@ for longer than `max_staleness`. The next page has four choices:
 
 For reads that end within `max_staleness`, a fix is left to try: keep the cut between pages, and refuse afterwards. To refuse only inside the race, it needs a history of moves between partitions on all replicas.
 Until then only the first page takes a cut. One on each later page would remove duplicates within that page only, which no client could rely on.
+
+**Checked** by a second model: no answer is right after such a pause, but the omission is **only a cost** argument. A refusal is right, and pages within one partition already use it.
+The fix above is left to try. Long scans of a busy view would then have to read the base table.
 
 ## Tests
 

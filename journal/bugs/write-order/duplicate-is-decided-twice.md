@@ -19,3 +19,5 @@ or a challenge once the record is evicted or if the driver declares nothing. An 
 **The Node driver** gives its speculative executions one timestamp without declaring it, so a second one could be applied after the first was `Invalid`. Its refusals are now recorded too. An equal timestamp then gets `WriteTimeout` for 12 s, and later a challenge,
 because an application may repeat a write with its own timestamp. A challenge from the start was the first attempt, but the driver could answer it while the refusal was on its way.
 An independent model tester (clients) showed the bug with the real driver: 12 of 26 refused batches were applied, and now none of 26. `LateWriteTest.speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsItMuchLater` and `speculativeExecutionOfARefusedWriteIsNotApplied` show it. A refused batch takes one more entry.
+
+**Still open for gocql,** whose attempts have different timestamps. That tester saw 7 batches that were `Invalid` and applied, 6 with speculation and 1 with a retry policy. No fix was tried, and it has no test.

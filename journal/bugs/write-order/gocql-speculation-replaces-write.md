@@ -15,8 +15,11 @@ The existing hash of a write's values collides for integers that are 225 apart, 
 **Still open.** A logged batch is checked only when it is prepared, so it can still replace a foreign batch that is prepared later and ranked before it. That is the likely cause of 1 replaced write in 38,900 requests on a busy machine.
 Before the check included unfinished writes, three such runs had 8 in 48,800. None replaced anything by a single write or an unlogged batch. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict. A batch that is over 2 s late and first on its connection passes for a slow clock's.
 
-**gocql's retries** are not recognized, and cannot be. A retry calls the same function as the application's next `Exec`, with a new timestamp, and is awaited. So it has that call's bytes and answers every error as it does. Only refusing every repeated
+**gocql's retries** are not recognized, and not all can be. A retry calls the same function as the application's next `Exec`, with a new timestamp, and is awaited. So it has that call's bytes and answers every error as it does. Only refusing every repeated
 statement would stop a second append. gocql retries nothing by default.
+
+A second model checked that by reasoning. It holds for a retry after the client's own timeout, while the answer is in transit: the nodes then see two awaited calls, and a refusal would fail sequential programs without a fault.
+It is **only a cost** if a node has answered the first attempt with `WriteTimeout`, or could not deliver its answer. Refusing an equal write from that address for a short time is left to try.
 
 ## Regressions of that fix
 
