@@ -11,6 +11,8 @@ nearest existing ancestors. It follows dangling links, which its first version d
 
 **Rejected.** Real paths miss bind mounts. A list of locations in the metadata would need a new command, and would not know those of 0.4.0.
 
+A link whose content ended in a slash still passed, as another tester showed, because that path equals no parsed one.
+
 **Test.** `BackupIT.refusesBackupThroughLinkToUnmountedDirectoryOfArchive` and `refusesBackupIntoUnmountedDirectoryOfEndedBackup`, `JobTransitionsTest.keepsTheLastBackupOfEachLocationInAFullHistory`.
 
 **Cost.** A script that empties its directory needs the option. A path that the cluster has never used is still taken for a new location. A link that is moved to a new directory needs the option too, because jobs store only the path.

@@ -32,6 +32,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
@@ -137,6 +139,22 @@ class BackupIT {
         runCommand("backup", "--to", mountPoint.resolve("nightly"), "--new-location")
                 .assertSuccess();
         runCommand("backup", "--to", link.resolve("nightly")).assertSuccess();
+    }
+
+    /** A shell's completion appends the slash, which {@link Path} cannot express. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/", "/."})
+    void refusesBackupIntoTargetOfDanglingLinkWithASuffix(String suffix) throws Exception {
+        Path parent = Files.createTempDirectory(directory, "suffix");
+        Path mountPoint = parent.resolve("volume");
+        Path target = Files.createDirectories(mountPoint.resolve("rangeview"));
+        Path link = parent.resolve("backups");
+        assertThat(new ProcessBuilder("ln", "-s", target + suffix, link.toString()).start().waitFor()).isZero();
+        runCommand("backup", "--to", link).assertSuccess();
+        Files.move(mountPoint, parent.resolve("mounted-volume"));
+        Files.createDirectories(mountPoint);
+
+        runCommand("backup", "--to", target).assertFailure(1, "--new-location");
     }
 
     @Test
