@@ -20,6 +20,7 @@ running node. The follower and the third replica elected a leader, and the write
 | Treat every gap between two ticks as a revert | `SIGSTOP`, garbage collection and starvation would make a range wait after its leader's death. The monotonic clock continues in those |
 | Compare cluster times, as the first version did | An independent model tester (disks) showed that an NTP step of +1.5 s or -2 s beside a dead node made all ranges wait (`RevertedMachineTest.stepOfTheWallClocksBesideADeathIsNoRevert`) |
 | Allow for no drift | One fast clock, a partition and a death then needed an operator, and `FastClockTest` passed only with `confirm-disks`. That test is restored |
+| One running time without an origin | Another tester restarted four of five nodes while the fifth was paused. Its return then made all four unverified, and beside a death all ranges waited (`SuspensionDetectorTest`) |
 | Use `PauseDetector` | It learns of the pause on another channel, possibly after the election |
 
 **What no node can detect.** Let A be the reverted node, L the only other holder of its later promises, and B the remaining voter. L is unreachable, and B has received no Raft batch that A sent after the snapshot.
@@ -35,5 +36,5 @@ Cases 2 to 4 remain until L returns and reports the sync count. Nodes of 0.4.0 s
 **Tests.** `MemorySnapshotTest`, `RevertedMachineTest`. The simulation cannot copy memory, so a process on a copy of the disk stands for the machine's later life, while the original is frozen.
 That process cannot continue a leader's term, so the reuse of an index is tested only by its two guards. The random fault schedule has no reverts, and no real virtual machine was reverted.
 
-**Cost.** 14 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.
+**Cost.** 16 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.
 So do the connected peers of a node whose monotonic clock has gained 1 s during a partition, which takes three hours at 100 ppm. `disk_is_never_restored` turns the time check off.

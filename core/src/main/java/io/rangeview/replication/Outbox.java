@@ -10,7 +10,6 @@ import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -173,10 +172,10 @@ final class Outbox {
             MessageCodec.writeMessage(
                     new Message.Commit(0, 0), out.writeVarLong(RECOVERY_TAG).writeVarLong(metadataEpoch));
         }
-        OptionalLong runningMillis = suspensionDetector.getRunningMillis();
-        if (runningMillis.isPresent()) {
+        SuspensionDetector.RunningTime runningTime = suspensionDetector.findRunningTime();
+        if (runningTime != null) {
             MessageCodec.writeMessage(
-                    new Message.Commit(runningMillis.getAsLong(), 0),
+                    new Message.Commit(runningTime.millis(), runningTime.originId()),
                     out.writeVarLong(TIME_TAG).writeVarLong(0));
         }
         for (GroupMessage groupMessage : batch.messages) {

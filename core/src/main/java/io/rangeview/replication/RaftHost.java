@@ -258,8 +258,9 @@ public final class RaftHost {
                 MessageCodec.readMessage(reader);
             } else if (tag == Outbox.TIME_TAG) {
                 reader.readVarInt();
-                suspensionDetector.checkPeerTime(
-                        MessageCodec.readMessage(reader).term());
+                if (MessageCodec.readMessage(reader) instanceof Message.Commit(long millis, long originId)) {
+                    suspensionDetector.checkPeerTime(new SuspensionDetector.RunningTime(millis, originId));
+                }
             } else {
                 handleGroupMessage(senderId, senderEpoch, (int) (tag - Outbox.GROUP_TAG_OFFSET), reader);
             }
