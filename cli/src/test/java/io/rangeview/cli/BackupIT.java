@@ -32,9 +32,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupIT {
     private static final int ROW_COUNT = 100;
@@ -149,7 +149,10 @@ class BackupIT {
         Path mountPoint = parent.resolve("volume");
         Path target = Files.createDirectories(mountPoint.resolve("rangeview"));
         Path link = parent.resolve("backups");
-        assertThat(new ProcessBuilder("ln", "-s", target + suffix, link.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("ln", "-s", target + suffix, link.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
         runCommand("backup", "--to", link).assertSuccess();
         Files.move(mountPoint, parent.resolve("mounted-volume"));
         Files.createDirectories(mountPoint);

@@ -15,7 +15,8 @@ final class SuspensionDetectorTest {
 
         Node(long originNanos) {
             detector = new SuspensionDetector(
-                    () -> originNanos + TimeUnit.MILLISECONDS.toNanos(nowMillis - missedMillis), () -> suspensionCount++);
+                    () -> originNanos + TimeUnit.MILLISECONDS.toNanos(nowMillis - missedMillis),
+                    () -> suspensionCount++);
         }
 
         void receiveBatch(Node sender) {
@@ -40,7 +41,8 @@ final class SuspensionDetectorTest {
         exchangeBatches(first, survivor);
         exchangeBatches(first, second);
 
-        assertThat(first.suspensionCount + second.suspensionCount + survivor.suspensionCount).isZero();
+        assertThat(first.suspensionCount + second.suspensionCount + survivor.suspensionCount)
+                .isZero();
         second.missedMillis = 2000;
         nowMillis += 2000;
         exchangeBatches(second, survivor);

@@ -71,7 +71,8 @@ final class LocationJobs {
         try {
             for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
                 // The path of a link's content keeps a trailing slash, and then equals no parsed one.
-                target = target.resolveSibling(Files.readSymbolicLink(target).toString().replaceFirst("(?<=.)(/\\.?)+$", ""));
+                target = target.resolveSibling(
+                        Files.readSymbolicLink(target).toString().replaceFirst("(?<=.)(/\\.?)+$", ""));
             }
             return target;
         } catch (IOException _) {
