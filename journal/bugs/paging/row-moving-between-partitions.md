@@ -99,3 +99,5 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
 - If the view's clustering key can change too, the first of several pages is read twice, because a later page cannot continue in a cut.
 - Such reads go to few nodes, not to the replica that caches each partition.
+
+A later tester found that a view with eight buckets lost the warning of an outage, because a page keeps eight warnings. It now comes first (`ViewCutOutageTest.warningOfTheCutPrecedesThoseOfStaleRanges`).

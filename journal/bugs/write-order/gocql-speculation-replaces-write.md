@@ -12,6 +12,9 @@ that may have been applied since the attempt was sent. gocql does not answer for
 **Wrong guess:** that this holds for batches. `executeBatch` uses the batch's context and not the attempt's, so it answered the challenge, and 6 of 12 logged batches still replaced the write. A batch now gets `WriteTimeout` instead.
 The existing hash of a write's values collides for integers that are 225 apart, which timed out 9 of 8,854 requests of a client without speculation. These attempts now have a stronger one.
 
+**A bug of the narrower rule for batches,** found by another tester: if both executions were delayed by over 100 ms, and the client had no timely write in that range, 44 of 48 replaced the later write.
+Neither estimate of the issue time shows such a delay. The client's timestamp now counts for an attempt that its connection shows as delayed.
+
 **Still open.** A logged batch is checked only when it is prepared, so it can still replace a foreign batch that is prepared later and ranked before it. That is the likely cause of 1 replaced write in 38,900 requests on a busy machine.
 Before the check included unfinished writes, three such runs had 8 in 48,800. None replaced anything by a single write or an unlogged batch. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict. A batch that is over 2 s late and first on its connection passes for a slow clock's.
 

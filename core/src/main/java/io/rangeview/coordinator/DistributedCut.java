@@ -119,9 +119,10 @@ final class DistributedCut implements ViewCut {
             }
             ids.add(id);
         }
+        // A page keeps only its first few warnings.
         return router.readRows(read.withSnapshots(SnapshotRetention.CUT, ids))
                 .thenApply(result -> result.withSnapshotIds(List.of())
-                        .withWarnings(Stream.concat(result.warnings().stream(), warnings.stream())
+                        .withWarnings(Stream.concat(warnings.stream(), result.warnings().stream())
                                 .toList()));
     }
 

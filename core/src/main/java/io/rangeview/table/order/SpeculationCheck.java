@@ -67,7 +67,7 @@ final class SpeculationCheck {
         }
         if (replacedMicros != NO_ATTEMPT
                 && (attempt.declaration() == Attempt.Declaration.BLOCKING
-                        || isDelayedAttempt(replacedMicros, recentWrites, issueTime, incoming))) {
+                        || isDelayedAttempt(replacedMicros, recentWrites, timestamp, incoming))) {
             throw RequestException.createChallenge(
                     "it may be a speculative execution of a write that another client has replaced since");
         }
@@ -76,12 +76,16 @@ final class SpeculationCheck {
     /**
      * Returns whether {@code incoming} was delayed, and sent before an equal write was applied at {@code attemptMicros}. A batch
      * times out only on such evidence. Both estimates are upper bounds of the issue time, so a slow client clock does not pass for a delay.
+     * The client's own time counts only if its connection has shown a delay that the estimate omits.
      */
     private static boolean isDelayedAttempt(
-            long attemptMicros, RecentWrites recentWrites, IssueTime issueTime, RecentWrite incoming) {
+            long attemptMicros, RecentWrites recentWrites, WriteTimestamp timestamp, RecentWrite incoming) {
+        IssueTime issueTime = timestamp.issueTime();
         long maxIssueMicros =
                 Math.min(attemptMicros, incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS);
-        return issueTime.latestMicros() <= maxIssueMicros || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
+        return issueTime.latestMicros() <= maxIssueMicros
+                || (issueTime.isDelayed() && timestamp.micros() <= maxIssueMicros)
+                || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
     }
 
     private static List<RecentWrite> listQueuedWrites(RangeState state, PartitionWrite write) {

@@ -152,6 +152,12 @@ public final class VersionRecorder {
                 .filter(sample -> sample.isReadCompletely(receiver))
                 .limit(MAX_MESSAGES_PER_CHANNEL)
                 .forEach(samples::add));
+        // An omitted message can have changed the receiver, such as its estimate of the sender's clock.
+        for (int oldSize = 0; samples.size() != oldSize; ) {
+            oldSize = samples.size();
+            SimulatedTransport newReceiver = VersionRecording.createReceiver();
+            samples.removeIf(sample -> !sample.isReadCompletely(newReceiver));
+        }
         return samples;
     }
 }

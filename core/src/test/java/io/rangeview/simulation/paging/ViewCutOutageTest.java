@@ -68,6 +68,18 @@ final class ViewCutOutageTest {
         assertSnapshotsAreReleased();
     }
 
+    /** A page keeps only its first few warnings, and each bucket can add one about its staleness. */
+    @Test
+    void warningOfTheCutPrecedesThoseOfStaleRanges() {
+        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
+        loseMajority(Duration.ofSeconds(20));
+
+        readIds(otherMachine, listAllDrivers());
+
+        assertThat(warnings).anyMatch(warning -> warning.contains("may be stale"));
+        assertThat(warnings.getFirst()).contains(CUT_WARNING);
+    }
+
     @Test
     void refusesIfNoReplicasAgreeUnderTheDefaultMaxStaleness() {
         moveRowsBehindLaggingNode(Schema.DEFAULT_MAX_STALENESS_MILLIS);

@@ -42,6 +42,26 @@ final class SpeculativeBatchTest {
                 .matches(failure -> RequestException.hasCode(failure, RequestException.Code.UNCONFIRMED_ATTEMPT));
     }
 
+    /** Its connection shows the delay only as a lack of certainty, and the range has no timely write of its client. */
+    @Test
+    void attemptWhoseFirstExecutionWasDelayedTooIsChallenged() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        ranges.advanceTime(50_000);
+        WriteTimestamp speculation = issueTimestamp(CLIENT);
+        ranges.advanceTime(150_000);
+        startBatch(first.withIssueTime(new IssueTime(ranges.getNowMicros(), 0)), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "later");
+        ranges.deliverAll();
+        ranges.advanceTime(500_000);
+
+        startBatch(speculation.withIssueTime(new IssueTime(ranges.getNowMicros(), 0)), "first");
+        ranges.deliverAll();
+
+        assertThat(List.of(ranges.readValue(0, STOP, DEPOT), ranges.readValue(1, STOP, DEPOT)))
+                .containsOnly("later");
+    }
+
     @Test
     void awaitedBatchRepeatsItsValuesBehindAnotherClientsUnfinishedBatch() {
         startBatch(issueTimestamp(CLIENT), "first");
