@@ -23,7 +23,7 @@ running node. The follower and the third replica elected a leader, and the write
 | One running time without an origin | Another tester restarted four of five nodes while the fifth was paused. Its return then made all four unverified, and beside a death all ranges waited (`SuspensionDetectorTest`) |
 | Use `PauseDetector` | It learns of the pause on another channel, possibly after the election |
 
-**What no node can detect.** Let A be the reverted node, L the only other holder of its later promises, and B the remaining voter. L is unreachable, and B has received no Raft batch that A sent after the snapshot.
+**What is not detected.** Let A be the reverted node, L the only other holder of its later promises, and B the remaining voter. L is unreachable, and B has received no Raft batch that A sent after the snapshot.
 A's state is that of the snapshot, and B's is the same as if A had merely not run. So the only evidence is the gap, and a rule can only choose which gaps to distrust.
 
 1. A suspension of the machine has the same gap as a revert. Both give A and B the same input, so both wait for L.
@@ -33,7 +33,20 @@ A's state is that of the snapshot, and B's is the same as if A had merely not ru
 
 Cases 2 to 4 remain until L returns and reports the sync count. Nodes of 0.4.0 send no time, so beside only those a revert is not detected.
 
-**Tests.** `MemorySnapshotTest`, `RevertedMachineTest`. The simulation cannot copy memory, so a process on a copy of the disk stands for the machine's later life, while the original is frozen.
+**Checked** by a second model, by reasoning:
+
+| Case | Verdict | Fix left to try |
+| --- | --- | --- |
+| 1 | Holds, and waiting is right in both histories | |
+| 2 | **Only a cost.** Waiting is right in both, and needs a pause beside a death. A restart beside a death already waits | Treat a long gap between ticks as a revert, unless `disk_is_never_restored` is set |
+| 3 | Holds for a gap within the delay of a message. The eighth is **only a cost**: a fast clock in a partition would wait instead | Distrust each lead of 1 s |
+| 4 | Holds: the input equals that of a step of the wall clocks beside a death, and no local timer shows a gap | |
+
+From the code, there is a fifth: times of different origins are not compared, so a snapshot from before a restart of all nodes shows no gap. Only a peer's record of the later start then reveals it.
+
+All assume that the guest gets no signal. A hypervisor that provides a VM generation ID changes it at a revert; using that is untried.
+
+**Tests.** `MemorySnapshotTest`, whose `revertWithoutAClockDifferenceElectsNoLeader` is expected to fail for cases 2 and 4, and `RevertedMachineTest`. The simulation cannot copy memory, so a process on a copy of the disk stands for the machine's later life, while the original is frozen.
 That process cannot continue a leader's term, so the reuse of an index is tested only by its two guards. The random fault schedule has no reverts, and no real virtual machine was reverted.
 
 **Cost.** 16 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.

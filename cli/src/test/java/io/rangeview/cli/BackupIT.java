@@ -16,6 +16,7 @@ import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -171,6 +172,21 @@ class BackupIT {
 
         runCommand("backup", "--to", target).assertFailure(1, "--new-location");
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[exit code of the backup into the unused directory]")
+    void acceptsBackupIntoUnusedTargetOfRepointedLink() throws Exception {
+        Path link = Files.createSymbolicLink(
+                directory.resolve("current"), Files.createDirectories(directory.resolve("first-target")));
+        runCommand("backup", "--to", link).assertSuccess();
+        Path unusedTarget = Files.createDirectories(directory.resolve("second-target"));
+        Files.delete(link);
+        Files.createSymbolicLink(link, unusedTarget);
+
+        assertThat(runCommand("backup", "--to", unusedTarget).exitCode())
+                .as("exit code of the backup into the unused directory")
+                .isZero();
     }
 
     @Test

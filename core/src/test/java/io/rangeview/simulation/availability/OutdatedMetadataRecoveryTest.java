@@ -35,10 +35,12 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +139,39 @@ final class OutdatedMetadataRecoveryTest {
         Throwable failure = catchThrowable(() -> recoverMetadata(secondSurvivor, firstSurvivor));
 
         assertThat(firstSurvivor.getMetadata().findRole("second")).isNull();
+        assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[table that was created between the recoveries]")
+    void secondRecoveryDropsNoTableThatFollowedTheFirst() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        Table leases = new Table(
+                2,
+                Shipments.KEYSPACE,
+                "leases",
+                List.of(new Column(0, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false)),
+                List.of(),
+                List.of(),
+                Map.of(),
+                null);
+        firstSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        changeTable(secondSurvivor, addColumn(Shipments.TABLE, "weight"));
+        secondSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, secondSurvivor);
+        firstSurvivor.callNode(node ->
+                node.getDatabase().changeSchema(schema -> schema.withTables(List.of(Shipments.TABLE, leases))));
+        cluster.waitUntil(
+                "the table is stored",
+                () -> firstSurvivor.getMetadata().schema().tables().contains(leases));
+
+        Throwable failure = catchThrowable(() -> recoverMetadata(secondSurvivor, firstSurvivor));
+
+        assertThat(firstSurvivor.getMetadata().schema().tables())
+                .as("table that was created between the recoveries")
+                .contains(leases);
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
     }
 
