@@ -9,10 +9,14 @@ The node exited within 17 s. Conversely, an unpaged result of 45 MB always got `
 
 **Fix.** `MemoryAccounts.allowsOverdraft` is one rule for the node. A read may exceed its account while all accounts leave 35% of the root for a large log entry,
 or while no other large entry, replica read or decoding runs. Those three wait for no request, so no cycle forms, also between nodes. A replica's read waits outside its queue, as does a
-remote reply. A decoding or an unpaged result is refused. A lone unpaged result may now reach 64 MiB, and what exceeds both a page and the limit of unsent responses stays counted until it is sent.
+remote reply. A decoding or an unpaged result is refused. What exceeds both a page and the limit of unsent responses stays counted until it is sent.
 
 Apply never asks. An entry that starts during a large read therefore runs beside it, until that read ends or next grows. Plans, permits of a fixed size, referenced values and backup readers
 do not ask either. They count in the sum. The rule is therefore no hard bound.
+
+**Undone.** A lone unpaged result could at first reach 64 MiB. Another independent model tester then stopped a `512m` node in 3 of 3 runs: a client read 62 MB slowly, which apply ignores,
+beside an update of 10,000 rows and two writers of 1.1 MB values. That reader also made all other results of 4 to 10 MB `Overloaded`. The refusal is the lesser bug, so it is back.
+Without that reader, the four clients and those two writers stopped the node in one of two runs.
 
 **Rejected, without a measurement.** One overdraft for the whole node: a request that holds it for its result would wait for its own next read. Letting apply wait for reads: it blocks a worker.
 

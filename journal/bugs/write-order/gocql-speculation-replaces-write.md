@@ -51,4 +51,4 @@ Concurrent equal requests may need a further challenge. The Java driver's challe
 
 **Tests.** `SpeculativeBatchTest`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
 
-**Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. A batch times out if it meets any challenge with a correct clock.
+**Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. Two clients of 64 goroutines on one row reached 3,300 to 4,200 writes/s, against 17,100 with 0.4.0. A batch times out if it meets any challenge with a correct clock.

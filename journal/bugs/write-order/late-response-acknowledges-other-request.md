@@ -55,6 +55,8 @@ its queue from the node, and is the case below.
 
 ## What no server can prevent
 
+A second model has checked this argument.
+
 The driver picks the request for a response by the stream id alone (`Connection.process_msg`). Let the node write its final response R to request A, at any age, and take two clients whose bytes have been equal until then:
 
 1. The driver reads R at once.

@@ -44,6 +44,10 @@ final class SlowClientTest {
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int VALUE_BYTES = 100_000;
     private static final int MEBIBYTE = 1 << 20;
+
+    /** The largest unpaged result of a node with {@code memory: 512m}. */
+    private static final int MAX_UNPAGED_BYTES = 35 * MEBIBYTE;
+
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final CqlLimits.InFlight IN_FLIGHT =
             new CqlLimits.InFlight(1000, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES);
@@ -112,7 +116,7 @@ final class SlowClientTest {
     @ExpectedFailure(message = "[first response to the large unpaged read]")
     void unreadResultOfTheMaximumSizeFailsNoLargeUnpagedRead() throws IOException {
         leaveMaximumResultUnread();
-        setRowBytes(40 * MEBIBYTE);
+        setRowBytes(MAX_UNPAGED_BYTES);
 
         assertThat(connectClient(4).exchangeMessage(SELECT))
                 .as("first response to the large unpaged read")
@@ -122,7 +126,7 @@ final class SlowClientTest {
     @Test
     void stalledClientIsClosedOnceAnUnpagedResultIsRefused() throws IOException {
         leaveMaximumResultUnread();
-        setRowBytes(40 * MEBIBYTE);
+        setRowBytes(MAX_UNPAGED_BYTES);
         RawClient client = connectClient(4);
 
         TestCluster.waitUntil("the other client gets its rows", () -> {
@@ -185,7 +189,7 @@ final class SlowClientTest {
         cluster.getServer(1).close();
         cluster.database.memoryRootBytes = 120 * MEBIBYTE;
         cluster.startServer(1);
-        setRowBytes(63 * MEBIBYTE);
+        setRowBytes(MAX_UNPAGED_BYTES);
         connectClient(4).sendRequest(0, SELECT);
         TestCluster.waitUntil(
                 "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);

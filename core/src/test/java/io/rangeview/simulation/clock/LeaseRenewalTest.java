@@ -200,6 +200,9 @@ final class LeaseRenewalTest {
         var _ = cluster.startScan(fastIndex, table);
         cluster.runFor(Duration.ofMillis(400));
 
+        ClusterClock leaderClock =
+                cluster.getMachine(leaderIndex).getProcess().getShard(0).clusterClock();
+        assertThat(leaderClock.getCausalTimeMicros()).isEqualTo(leaderClock.getTimeMicros());
         assertThat(cluster.countRows(leaderIndex, table)).as("live leases").isOne();
         assertThat(renewLease(leaderIndex)).isTrue();
     }

@@ -157,7 +157,7 @@ public final class ResultMemory {
 
         /** As {@link #isExhausted}, for a result that cannot end early. Medium pages alone do not cause its refusal. */
         public boolean exceedsUnpagedLimit() {
-            return (exceedsLargeLimit(false) && !mayOverdraw()) || exceedsMediumLimit(true);
+            return exceedsLargeLimit(false) || exceedsMediumLimit(true);
         }
 
         /** Returns whether state that cannot shrink must be refused. Pages stop growing well before, so they alone cause no refusal. */
@@ -167,13 +167,6 @@ public final class ResultMemory {
 
         public void releaseBytes() {
             addBytes(-heldBytes);
-        }
-
-        /** The fixed limit of a result bounds such a result. */
-        private boolean mayOverdraw() {
-            return largeResults.getUsedBytes() <= countLargeBytes()
-                    && !hasUnsentResults()
-                    && memory.allowsOverdraft(0, countDecodedBytes());
         }
 
         private boolean exceedsLargeLimit(boolean isHard) {
