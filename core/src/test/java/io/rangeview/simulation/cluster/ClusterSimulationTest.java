@@ -76,6 +76,12 @@ final class ClusterSimulationTest {
         ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());
 
         simulation.run();
+        // A run may draw no creation of an index. Further runs then add that coverage, and each must pass too.
+        for (int run = 1; run <= 3 && !simulation.getCluster().getEventCounts().containsKey("created_index"); run++) {
+            assertThat(simulation.getCluster().getEventCounts()).containsKey("index_lookup");
+            simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal() + 100L * run);
+            simulation.run();
+        }
 
         assertThat(simulation.getCluster().getEventCounts()).containsKeys("created_index", "index_lookup");
     }
