@@ -76,10 +76,12 @@ final class ClusterSimulationTest {
         ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal());
 
         simulation.run();
-        // A run may draw no creation of an index. Further runs then add that coverage, and each must pass too.
-        for (int run = 1; run <= 3 && !simulation.getCluster().getEventCounts().containsKey("created_index"); run++) {
+        // This seed requests its two indexes during an outage, one from a stopped node. A second run adds that
+        // coverage.
+        if (scenario == Scenario.DRIFT
+                && !simulation.getCluster().getEventCounts().containsKey("created_index")) {
             assertThat(simulation.getCluster().getEventCounts()).containsKey("index_lookup");
-            simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal() + 100L * run);
+            simulation = new ClusterSimulation(scenario, Workload.INDEXES, scenario.ordinal() + 100);
             simulation.run();
         }
 
