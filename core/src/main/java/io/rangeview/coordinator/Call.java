@@ -9,6 +9,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a coordinator to one range, across its attempts. */
@@ -31,6 +32,8 @@ final class Call {
 
     private @Nullable RequestException lastCause;
     private boolean isSnapshotExpired;
+    /** The replicas that have deleted the changes after the cursor of this read. */
+    private @Nullable LongHashSet trimmedNodeIds;
 
     /** What the call took from {@code limiter}, and when. */
     record Admission(
@@ -236,9 +239,22 @@ final class Call {
         }
         isSnapshotExpired |= cause.getKind() == RequestException.Kind.EXPIRED_PAGE
                 && (attempt == 1 || (isCurrentAttempt(attempt) && targetId == operation.getSnapshotNodeId()));
+        if (isCursorExpiry(cause) && isCurrentAttempt(attempt)) {
+            trimmedNodeIds = trimmedNodeIds == null ? new LongHashSet() : trimmedNodeIds;
+            trimmedNodeIds.add(destinationId);
+        }
         if (!operation.isWrite()) {
             lastCause = cause; // Even that of an earlier attempt explains more than a timeout would.
         }
+    }
+
+    /** Returns whether the refusal {@code cause} says that one replica has deleted the changes after a cursor. Another may have them. */
+    boolean isCursorExpiry(RequestException cause) {
+        return !operation.isWrite() && cause.getKind() == RequestException.Kind.INVALID;
+    }
+
+    boolean hasCursorExpiredOn(long nodeId) {
+        return trimmedNodeIds != null && trimmedNodeIds.contains(nodeId);
     }
 
     /** Returns whether the node of the request's snapshot has answered that it cannot continue the page. */
@@ -259,6 +275,12 @@ final class Call {
         if (isOutcomeUnknown()) {
             return new RequestException(
                     RequestException.Kind.TIMEOUT, subject + " may or may not have applied the write: " + cause);
+        }
+        if (lastCause != null && isCursorExpiry(lastCause)) {
+            return new RequestException(
+                    RequestException.Kind.UNAVAILABLE,
+                    subject
+                            + " is not available: a replica has deleted the changes after the cursor, and another, which may have them, did not answer");
         }
         String effect = operation.isWrite() ? " did not apply the write: " : " is not available: ";
         return new RequestException(

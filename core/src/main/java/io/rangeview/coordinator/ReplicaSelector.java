@@ -105,6 +105,12 @@ final class ReplicaSelector {
         return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
 
+    boolean hasCursorExpiredOnReachableReplicas(Call call) {
+        return getReplicaIds(call.getRange(), call.getOperation()).stream()
+                .filter(environment.transport()::isReachable)
+                .allMatch(call::hasCursorExpiredOn);
+    }
+
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */
     private int chooseFirstSlot(List<Long> replicaIds, long preferredNodeId) {
         ShardRuntime runtime = environment.runtime();

@@ -446,10 +446,7 @@ public final class ShardCoordinator {
         if (isPageExpired(call)) {
             calls.removeCall(call);
             call.getOperation().fail(RequestException.createExpiredPage());
-        } else if (!isWrite
-                && retry.cause().getKind() == RequestException.Kind.INVALID
-                && doublingCount > MAX_BACKOFF_DOUBLINGS) {
-            // Each replica has been asked twice for the changes after a cursor.
+        } else if (call.isCursorExpiry(retry.cause()) && selector.hasCursorExpiredOnReachableReplicas(call)) {
             calls.removeCall(call);
             call.getOperation().fail(retry.cause());
         } else if (retry.cause().getCode() == RequestException.Code.FULL_DISK && !call.isOutcomeUnknown()) {

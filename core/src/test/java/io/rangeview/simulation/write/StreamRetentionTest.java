@@ -20,7 +20,6 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.stream.ResultChange;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +88,6 @@ final class StreamRetentionTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failure of the read]")
     void cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesAreSlow() {
         cluster.writeRows(machine, 10, 1, 900);
         trimLocalStream();
@@ -100,6 +98,17 @@ final class StreamRetentionTest {
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         assertThat(readChanges(firstCursor)).hasSize(11);
         assertThat(String.valueOf(failure)).as("failure of the read").doesNotContain("The cursor has expired");
+    }
+
+    @Test
+    void cursorExpiresBesideADeadReplica() {
+        for (int driver = 0; driver < 300; driver++) {
+            cluster.writeRows(machine, 1, driver, 900);
+        }
+        cluster.getMachine(2).crash();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThatThrownBy(() -> readChanges(firstCursor)).hasMessageContaining("The cursor has expired");
     }
 
     private void trimLocalStream() {
