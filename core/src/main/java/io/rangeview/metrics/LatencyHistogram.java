@@ -52,7 +52,7 @@ public record LatencyHistogram(List<Long> bucketCounts, long totalNanos) {
         return addMultiple(earlier, -1);
     }
 
-    /** Interpolates within the bucket, as Prometheus does. Returns 0 if there are no requests. */
+    /** Interpolates within the bucket, as Prometheus does, or returns the mean of the unbounded one. Returns 0 if there are no requests. */
     public long estimateQuantileNanos(double quantile) {
         double remainingCount = quantile * countRequests();
         long lowerBoundNanos = 0;
@@ -65,7 +65,15 @@ public record LatencyHistogram(List<Long> bucketCounts, long totalNanos) {
             remainingCount -= count;
             lowerBoundNanos = upperBoundNanos;
         }
-        return lowerBoundNanos;
+        return remainingCount > 0 ? Math.max(lowerBoundNanos, estimateLastBucketMeanNanos()) : 0;
+    }
+
+    /** The other buckets count with their upper bounds, so the true mean is not lower. */
+    private long estimateLastBucketMeanNanos() {
+        long boundedNanos = IntStream.range(0, BUCKET_COUNT - 1)
+                .mapToLong(index -> bucketCounts.get(index) * getUpperBoundNanos(index))
+                .sum();
+        return (totalNanos - boundedNanos) / Math.max(1, bucketCounts.getLast());
     }
 
     private LatencyHistogram addMultiple(LatencyHistogram other, int factor) {

@@ -6,14 +6,12 @@ import io.rangeview.admin.ClusterStatus;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class MeasuredLagTest {
     @Test
-    @ExpectedFailure(message = "[p99 of the lag in milliseconds]")
     void lagBeyondTheLastBucketIsNotUnderstated() {
         var recorder = new LatencyHistogram.Recorder();
         recorder.recordLatencies(Duration.ofSeconds(20).toNanos(), 100);
