@@ -1,11 +1,13 @@
-# A cursor expires while the replicas that have its changes are slow (open)
+# A cursor expired while the replicas that had its changes were slow
 
 **Found by** reading the code, and then reproduced in a simulated cluster.
 
 **How it showed.** One replica had trimmed its stream, and the requests to the other two were dropped. The read failed with "The cursor has expired", which ends a consumer. The same cursor returned all changes once they answered.
 
-**Cause,** from the code. Each replica trims its own log, so its expiry only asks for another attempt. But `ShardCoordinator.handleRetry` counts attempts, not the replicas that have answered, and `Call.createFailure` returns the last refusal at the deadline.
+**Cause.** Each replica trims its own log, so its expiry only asks for another attempt. But `ShardCoordinator.handleRetry` counted attempts, not the replicas that had answered, and `Call.createFailure` returned the last refusal at the deadline.
 
-**Why it is open.** No fix was tried. The expiry should be final only once each reachable replica has reported it, and otherwise be `Unavailable`.
+**Fix.** A call records which replicas have reported the expiry. It is final once each reachable replica has, and is otherwise `Unavailable`, which consumers retry.
 
-**Test.** `StreamRetentionTest.cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesAreSlow` is expected to fail.
+**Rejected.** Waiting for unreachable replicas too: beside a dead node, a consumer would never learn of a real expiry. So a cursor still expires if only a stopped node has its changes.
+
+**Tests.** `StreamRetentionTest.cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesAreSlow` failed before. `cursorExpiresBesideADeadReplica` guards the rejected option.

@@ -6,6 +6,6 @@
 
 **Cause.** Each figure is a counter or a job total that covers more, or less, than its label says.
 
-**Fix.** The two labels now say "on the live nodes". A failed verification turns the banner amber until a later backup, restore or verification of its location succeeds, or the job leaves the history. A build's row count says that it is summed over the replicas. A hint names a view that refuses reads for an oversized key. **The rest is open**, and no fix was tried.
+**Fix.** The two labels now say "on the live nodes". A failed verification turns the banner amber until a later backup, restore or verification of its location succeeds, or the job leaves the history. A build's row count says that it is summed over the replicas. A hint names a view that refuses reads for an oversized key. A quantile in the histogram's unbounded bucket is that bucket's mean, from the sum of all values. **Open, without an attempt:** `JobScheduler` adds drift that no job has reported to the next repair, whatever its tables.
 
-**Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest` has an expected failure.
+**Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest`.
