@@ -237,10 +237,14 @@ public final class BaseReplica {
 
     /**
      * Records the result of a scrub of this open replica, and runs {@code callback} once that is durable. A dry run leaves a drifted
-     * replica in its group, but nothing is read or copied from {@code tableIds}, and a condition on one of them starts its replacement.
+     * replica in its group, but nothing is read, copied or fed to a view from {@code tableIds}, and a condition on one of them starts its replacement.
      */
     public void storeDriftMarks(Set<Integer> tableIds, Runnable callback) {
         member.storeDriftMarks(tableIds, callback);
+    }
+
+    public boolean hasDriftMarks() {
+        return member.hasDriftMarks(this);
     }
 
     public boolean isMarkedAsDrifted(int tableId) {

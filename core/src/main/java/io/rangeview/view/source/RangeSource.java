@@ -194,6 +194,11 @@ final class RangeSource {
     }
 
     void releaseDeltas(long verifiedIndex, long verifiedChain) {
+        if (replica.hasDriftMarks()) {
+            listFeeds().stream()
+                    .filter(this::isBaseTableDamaged)
+                    .forEach(feed -> control.rejectFeed(feed, RejectionCause.UNAVAILABLE));
+        }
         long previousIndex = released.cursor();
         released = FeedPosition.createExact(verifiedIndex, verifiedChain);
         if (!recentDeltas.reachesBackTo(previousIndex)) {
@@ -242,12 +247,15 @@ final class RangeSource {
         }
     }
 
-    /** An entry that meets a damaged row yields wrong deltas, so its view gets neither deltas nor proofs from this replica. */
+    /**
+     * An entry that meets a damaged or drifted row yields wrong deltas, which a replica with the same drift confirms. So its view gets neither deltas
+     * nor proofs from a replica that refuses reads of the base table.
+     */
     private boolean isBaseTableDamaged(OutgoingFeed feed) {
         Table view = replica.getSchema().getSchema().findTable(feed.getViewId());
         return view != null
                 && view.view() != null
-                && replica.getDamagedTables().containsTable(view.view().baseTableId());
+                && replica.findDamageRefusal(view.view().baseTableId()) != null;
     }
 
     private void resumeIfSchemaIsKnown(OutgoingFeed feed) {

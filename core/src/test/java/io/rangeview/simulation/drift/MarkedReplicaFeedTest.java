@@ -19,7 +19,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,6 @@ final class MarkedReplicaFeedTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3, 1);
 
     @Test
-    @ExpectedFailure(message = "[drivers in the view]")
     void viewHasTheUpdatedRowOnceOrIsRefused() {
         Machine leader = findReplica(cluster, 0, 0);
         cluster.createView(DRIVER_VIEW);
@@ -51,7 +49,8 @@ final class MarkedReplicaFeedTest {
                 new MetadataCommand.StartJob(
                         new JobSpecification(JobKind.REPAIR, JobSpecification.ALL_VIEWS, 0, 0, true)));
         cluster.runFor(Duration.ofSeconds(30));
-        findReplica(cluster, 0, 2).stop();
+        Machine intactMachine = findReplica(cluster, 0, 2);
+        intactMachine.stop();
         cluster.runFor(Duration.ofSeconds(2));
         RowOperation update = new RowOperation.Upsert(
                 List.of(Values.encodeInt(0)),
@@ -66,5 +65,15 @@ final class MarkedReplicaFeedTest {
                     .as("drivers in the view")
                     .containsExactly(2);
         }
+
+        intactMachine.start();
+        cluster.runFor(Duration.ofMinutes(1));
+        CompletableFuture<ReadResult> laterRead = cluster.startRead(leader, DRIVER_VIEW, 0, true);
+
+        assertThat(isAcknowledged).isTrue();
+        assertThat(isSuccessful(cluster, laterRead)).isTrue();
+        assertThat(ShipmentCluster.listValues(ModelRow.decodeRows(DRIVER_VIEW, laterRead.join()), Shipments.DRIVER))
+                .as("drivers in the view after the return of the intact replica")
+                .containsExactly(2);
     }
 }
