@@ -177,7 +177,6 @@ final class MetadataReplica implements StateMachine {
     private void checkRecovery(
             MetadataSnapshot localSnapshot, MetadataSnapshot snapshot, RecoveryPoint recoveredPoint) {
         ClusterMetadata local = localSnapshot.getMetadata();
-        boolean revertsRevocation = RecoveryHistory.hasRevocationOnOtherBranch(localSnapshot, snapshot);
         List<RangePlacement> ranges = snapshot.getMetadata().ranges();
         boolean revertsOverride = IntStream.range(
                         0, Math.min(ranges.size(), local.ranges().size()))
@@ -187,7 +186,11 @@ final class MetadataReplica implements StateMachine {
         adoptedEpoch.startAdoption();
         runtime.backgroundWorkers()
                 .submit(() -> MetadataRecovery.findRecoveryPoint(localSnapshot.state(), rangeSchemas), localPoint -> {
-                    if (revertsOverride || revertsRevocation || !recoveredPoint.includesChangesOf(localPoint)) {
+                    if (RecoveryHistory.hasChangeOnOtherBranch(localSnapshot, localPoint, snapshot)) {
+                        throw new OutdatedRecoveryException(
+                                localSnapshot.recoveryHistory().findBranchPoint(snapshot), recoveredPoint, localPoint);
+                    }
+                    if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
                         throw new OutdatedRecoveryException(recoveredPoint, localPoint);
                     }
                     isCheckingRecovery = false;

@@ -56,12 +56,14 @@ record RecoveryHistory(List<Recovery> recoveries) {
                 .point();
     }
 
-    /** Returns whether {@code local} has revoked access in an epoch that does not lead to {@code other}. Counts of such epochs are not comparable. */
-    static boolean hasRevocationOnOtherBranch(MetadataSnapshot local, MetadataSnapshot other) {
+    /**
+     * Returns whether {@code local}, which is at {@code localPoint}, has a change from an epoch that does not lead to {@code other}. The
+     * versions of such epochs count different changes, so they are not comparable.
+     */
+    static boolean hasChangeOnOtherBranch(MetadataSnapshot local, RecoveryPoint localPoint, MetadataSnapshot other) {
         return !local.recoveryHistory().isEmpty()
                 && !other.recoveryHistory().containsEpoch(local.epoch())
-                && local.state().roleVersion()
-                        > local.recoveryHistory().findBranchPoint(other).roleVersion();
+                && !local.recoveryHistory().findBranchPoint(other).includesChangesOf(localPoint);
     }
 
     private boolean containsEpoch(int epoch) {

@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.cluster.role.Grant;
@@ -35,7 +37,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,7 +144,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[table that was created between the recoveries]")
     void secondRecoveryDropsNoTableThatFollowedTheFirst() {
         Machine firstSurvivor = cluster.getMachine(2);
         Machine secondSurvivor = cluster.getMachine(1);
@@ -173,6 +173,32 @@ final class OutdatedMetadataRecoveryTest {
                 .as("table that was created between the recoveries")
                 .contains(leases);
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    void secondRecoveryRevertsNoPlacementThatFollowedTheFirst() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        firstSurvivor.getProcess().kill();
+        Machine removed = cluster.getMachine(4);
+        submitCommand(cluster, new MetadataCommand.RemoveNode(getNodeId(removed)));
+        cluster.waitUntil("the removed node stops", removed::isRetired);
+        secondSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, secondSurvivor);
+        int range = firstSurvivor
+                .getMetadata()
+                .findHeldRanges(getNodeId(firstSurvivor))
+                .nextSetBit(0);
+        RangePlacement placement = firstSurvivor.getMetadata().ranges().get(range);
+        var reorder = new InternalCommand.ReorderSlots(
+                range, placement.version(), placement.replicas().reversed());
+        firstSurvivor.callNode(node -> node.getMetadataService().submit(reorder));
+        cluster.waitUntil(
+                "the placement is stored",
+                () -> firstSurvivor.getMetadata().ranges().get(range).version() > placement.version());
+
+        assertThatThrownBy(() -> recoverMetadata(secondSurvivor, firstSurvivor))
+                .hasStackTraceContaining("the metadata was recovered twice");
     }
 
     static Stream<MetadataCommand> listRevocations() {
