@@ -9,7 +9,9 @@ import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.RefusalCause;
 import io.rangeview.metrics.ViewLag;
+import io.rangeview.raft.LogPosition;
 import io.rangeview.replication.QuorumStatus;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.RangeMigration;
 import io.rangeview.storage.space.DiskLevel;
 import io.rangeview.view.subscriber.SegmentCounts;
@@ -152,6 +154,15 @@ public record NodeStatus(
         public Replica(
                 int range, boolean isServing, boolean isRestoring, long leaderId, long appliedIndex, long commitIndex) {
             this(range, isServing, isRestoring, leaderId, appliedIndex, commitIndex, 0, 0, false);
+        }
+
+        /** Returns whether this member knows no leader, and {@code other} reports entries that follow or replace this member's. */
+        public boolean lacksEntriesOf(Replica other) {
+            // A witness of release 0.4.0 reports only its commit index.
+            return leaderId == ShardRuntime.NO_NODE
+                    && (other.commitIndex > lastLogIndex
+                            || new LogPosition(other.lastLogIndex, other.lastLogTerm)
+                                    .isMoreRecentThan(new LogPosition(lastLogIndex, lastLogTerm)));
         }
     }
 

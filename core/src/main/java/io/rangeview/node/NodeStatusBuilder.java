@@ -12,6 +12,7 @@ import io.rangeview.metrics.LatencyHistogram;
 import io.rangeview.metrics.PartitionSize;
 import io.rangeview.metrics.ShardStatistics;
 import io.rangeview.metrics.ViewLag;
+import io.rangeview.raft.LogPosition;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.Clock;
@@ -65,7 +66,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
         shard.getReplicas()
                 .getWitnesses()
                 .getWitnessesByRange()
-                .forEach((range, witness) -> replicas.add(describeWitness(range, witness.getRaftGroup())));
+                .forEach((range, witness) -> replicas.add(describeWitness(
+                        range, witness.getRaftGroup(), shard.getRaftHost().getRaftLog())));
         Map<Integer, ShardView> viewsById = new TreeMap<>();
         for (Table view : metadata.schema().getViews()) {
             viewsById.put(
@@ -158,9 +160,7 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
     private static NodeStatus.Replica describeReplica(RangeMember member, RaftLog raftLog) {
         BaseReplica replica = member.getReplica();
         RaftGroup group = member.getRaftGroup();
-        StoredGroup log = group.getLeaderId() == ShardRuntime.NO_NODE
-                ? raftLog.getGroup(member.getKeyspace().range())
-                : StoredGroup.EMPTY;
+        LogPosition logEnd = getLeaderlessLogEnd(member.getKeyspace().range(), group, raftLog);
         return new NodeStatus.Replica(
                 member.getKeyspace().range(),
                 replica != null && group.hasCaughtUp(),
@@ -168,14 +168,13 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 group.getLeaderId(),
                 replica == null ? 0 : replica.getAppliedIndex(),
                 group.getCommitIndex(),
-                log.termStarts().isEmpty()
-                        ? log.baseTerm()
-                        : log.termStarts().getLast().term(),
-                log.lastIndex(),
+                logEnd.term(),
+                logEnd.index(),
                 false);
     }
 
-    private static NodeStatus.Replica describeWitness(int range, RaftGroup group) {
+    private static NodeStatus.Replica describeWitness(int range, RaftGroup group, RaftLog raftLog) {
+        LogPosition logEnd = getLeaderlessLogEnd(range, group, raftLog);
         return new NodeStatus.Replica(
                 range,
                 group.hasCaughtUp(),
@@ -183,9 +182,19 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 group.getLeaderId(),
                 group.getCommitIndex(),
                 group.getCommitIndex(),
-                0,
-                0,
+                logEnd.term(),
+                logEnd.index(),
                 true);
+    }
+
+    /** Returns index and term 0 while {@code group} knows a leader. */
+    private static LogPosition getLeaderlessLogEnd(int range, RaftGroup group, RaftLog raftLog) {
+        StoredGroup log = group.getLeaderId() == ShardRuntime.NO_NODE ? raftLog.getGroup(range) : StoredGroup.EMPTY;
+        return new LogPosition(
+                log.lastIndex(),
+                log.termStarts().isEmpty()
+                        ? log.baseTerm()
+                        : log.termStarts().getLast().term());
     }
 
     private static PartitionReport describePartitions(Shard shard) {

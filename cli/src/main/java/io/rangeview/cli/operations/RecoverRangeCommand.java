@@ -1,7 +1,9 @@
 package io.rangeview.cli.operations;
 
+import io.rangeview.admin.AdminException;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ClusterStatus.RangeSummary;
+import io.rangeview.admin.MessageResponse;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.CommandException;
@@ -10,6 +12,7 @@ import io.rangeview.cli.command.RangeInterval;
 import io.rangeview.cli.console.Poller;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,13 +94,7 @@ public final class RecoverRangeCommand extends BaseCommand {
         if (isMetadataWaiting) {
             client.connectToLiveNode().confirmDisks(); // An override needs a metadata leader.
         }
-        for (Recovery recovery : recoveries) {
-            AdminRetries.repeatUntilAccepted(
-                    getErrorOutput(),
-                    "the override is accepted",
-                    () -> client.connectToLiveNode()
-                            .overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null));
-        }
+        overrideRanges(client, recoveries);
         client.waitForStatus(
                 "the ranges have leaders",
                 Poller.NO_TIMEOUT,
@@ -112,6 +109,32 @@ public final class RecoverRangeCommand extends BaseCommand {
                                 + " ranges. Now run remove-node for each lost node that has not rejoined. A last remaining node refuses writes until then.");
         waitForSecondReplicas(client, recoveries);
         return ExitCode.OK;
+    }
+
+    /** The refusal of one range does not keep the others unavailable. */
+    private void overrideRanges(ClusterClient client, List<Recovery> recoveries) throws InterruptedException {
+        List<String> refusals = new ArrayList<>();
+        for (Recovery recovery : recoveries) {
+            try {
+                MessageResponse response = AdminRetries.repeatUntilAccepted(
+                        getErrorOutput(),
+                        "the override is accepted",
+                        () -> client.connectToLiveNode()
+                                .overrideRange(recovery.range(), recovery.survivorAddress(), keptAddress != null));
+                if (keptAddress != null) {
+                    getOutput().println(response.message());
+                }
+            } catch (AdminException failure) {
+                if (failure.getStatusCode() != HttpURLConnection.HTTP_CONFLICT) {
+                    throw failure;
+                }
+                refusals.add(String.valueOf(failure.getMessage()));
+            }
+        }
+        if (!refusals.isEmpty()) {
+            throw new CommandException("recovered " + (recoveries.size() - refusals.size()) + " of " + recoveries.size()
+                    + " ranges:\n" + String.join("\n", refusals));
+        }
     }
 
     /** The copy of a large range takes long, and the remaining steps of the recovery need not wait for it. */

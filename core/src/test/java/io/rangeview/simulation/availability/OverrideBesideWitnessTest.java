@@ -44,6 +44,7 @@ final class OverrideBesideWitnessTest {
         Stream.of(0, 1, 3).map(voters::get).forEach(Machine::retire);
         survivor.start();
         cluster.runFor(Duration.ofSeconds(10));
+        assertThat(lacksEntriesOfWitness(survivor)).isFalse();
 
         overrideRange(survivor);
 
@@ -86,6 +87,32 @@ final class OverrideBesideWitnessTest {
     @Test
     @ExpectedFailure(message = "[rows after the override]")
     void survivorTakesTheWritesThatFollowAGapInTheLogOfTheWitness() {
+        Machine survivor = restartSurvivorBehindTheLogOfTheWitness();
+
+        overrideRange(survivor);
+
+        assertThat(readDrivers(survivor)).as("rows after the override").hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void statusesShowTheWritesThatFollowAGapInTheLogOfTheWitness() {
+        Machine survivor = restartSurvivorBehindTheLogOfTheWitness();
+        voters.get(4).crash();
+        voters.get(4).start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(isCopyPending(survivor)).isFalse();
+        assertThat(lacksEntriesOfWitness(survivor)).isTrue();
+    }
+
+    private boolean lacksEntriesOfWitness(Machine survivor) {
+        return cluster.getStatus(survivor)
+                .replicas()
+                .getFirst()
+                .lacksEntriesOf(cluster.getStatus(voters.get(4)).replicas().getFirst());
+    }
+
+    private Machine restartSurvivorBehindTheLogOfTheWitness() {
         startCluster(new RaftLogOptions(64 << 10, 512 << 10, 1 << 20, 0));
         Machine survivor = voters.get(2);
         survivor.stop();
@@ -96,10 +123,7 @@ final class OverrideBesideWitnessTest {
         Stream.of(0, 1, 3).map(voters::get).forEach(Machine::retire);
         survivor.start();
         cluster.runFor(Duration.ofSeconds(10));
-
-        overrideRange(survivor);
-
-        assertThat(readDrivers(survivor)).as("rows after the override").hasSize(ROW_COUNT);
+        return survivor;
     }
 
     private void startCluster(RaftLogOptions logOptions) {

@@ -24,9 +24,11 @@ import java.net.InetAddress;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,11 +109,25 @@ final class ClusterOperations {
                         listMembersAt(metadata, survivorAddress), candidate -> node.isReachable(candidate.getId()))
                 .getId();
         RangePlacement placement = metadata.ranges().get((int) range);
-        checkSurvivorHasLatestLog((int) range, placement, survivorId, isForced);
+        // A node that replays its log answers with its status, although it does not count as reachable.
+        Map<Long, NodeStatus> statuses = collectStatuses();
+        checkLogCopyHasEnded((int) range, placement, survivorId, statuses, isForced);
+        String laterLogAddresses = listMembersWithLaterLogs(metadata, (int) range, survivorId, statuses).stream()
+                .map(member -> member.info().address())
+                .collect(Collectors.joining(" and "));
+        if (!isForced && !laterLogAddresses.isEmpty() && !placement.hasLiveMajority(statuses::containsKey)) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    "range " + range + " is unchanged: " + laterLogAddresses + " holds later writes than "
+                            + survivorAddress
+                            + ", which cannot copy them, usually because that log no longer has the entries in between."
+                            + " Start another member of the range, or give up those writes with recover-range --ranges "
+                            + range + "-" + range + " --keep " + survivorAddress + " --accept-data-loss");
+        }
         int epoch = placement.epoch();
         metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
-        return new MessageResponse(
-                "range " + range + " continues from " + survivorAddress + " in epoch " + (epoch + 1));
+        return new MessageResponse("range " + range + " continues from " + survivorAddress + " in epoch " + (epoch + 1)
+                + (laterLogAddresses.isEmpty() ? "" : ", without the later writes on " + laterLogAddresses));
     }
 
     /** Parses an IP address literal. It never queries DNS. */
@@ -124,9 +140,8 @@ final class ClusterOperations {
     }
 
     /** The override deletes the logs of the other members, which can hold acknowledged writes that the survivor lacks. */
-    private void checkSurvivorHasLatestLog(int range, RangePlacement placement, long survivorId, boolean isForced) {
-        // A node that replays its log answers with its status, although it does not count as reachable.
-        Map<Long, NodeStatus> statuses = collectStatuses();
+    private void checkLogCopyHasEnded(
+            int range, RangePlacement placement, long survivorId, Map<Long, NodeStatus> statuses, boolean isForced) {
         NodeStatus status = statuses.get(survivorId);
         if (status == null && !node.isReachable(survivorId)) {
             throw new AdminException(
@@ -142,7 +157,7 @@ final class ClusterOperations {
                 .anyMatch(quorum -> quorum.groupId() == range && quorum.isLogCopyPending())) {
             cause = "is copying the log of another live member";
         } else if (!isForced && !otherLiveIds.isEmpty() && placement.isHeldBy(survivorId)) {
-            if (status.replicas().stream().noneMatch(replica -> replica.range() == range)) {
+            if (findReplica(statuses, survivorId, range).isEmpty()) {
                 cause = "has not opened it yet";
             } else if (!Collections.disjoint(status.unreachableNodeIds(), otherLiveIds)) {
                 cause = "does not reach another live member, whose log may have later writes";
@@ -151,6 +166,26 @@ final class ClusterOperations {
         if (cause != null) {
             throw new AdminException(AdminException.HTTP_TOO_EARLY, "the survivor of range " + range + " " + cause);
         }
+    }
+
+    private static List<Member> listMembersWithLaterLogs(
+            ClusterMetadata metadata, int range, long survivorId, Map<Long, NodeStatus> statuses) {
+        NodeStatus.Replica survivor = findReplica(statuses, survivorId, range).orElse(null);
+        return metadata.members().stream()
+                .filter(member -> survivor != null
+                        && member.getId() != survivorId
+                        && metadata.ranges().get(range).hasMember(member.getId())
+                        && findReplica(statuses, member.getId(), range)
+                                .filter(survivor::lacksEntriesOf)
+                                .isPresent())
+                .toList();
+    }
+
+    private static Optional<NodeStatus.Replica> findReplica(Map<Long, NodeStatus> statuses, long nodeId, int range) {
+        return Stream.ofNullable(statuses.get(nodeId))
+                .flatMap(status -> status.replicas().stream())
+                .filter(replica -> replica.range() == range)
+                .findFirst();
     }
 
     /** The metadata does not know whether the node at {@code address} has a range's only intact rows. */

@@ -10,6 +10,7 @@ import io.rangeview.replication.QuorumStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RangeOverrideTest {
@@ -22,6 +23,42 @@ final class RangeOverrideTest {
 
         assertThatThrownBy(() -> operations.overrideRange(1, "127.0.0.2", false))
                 .hasFieldOrPropertyWithValue("statusCode", AdminException.HTTP_TOO_EARLY);
+    }
+
+    /** The last case is a witness of release 0.4.0. */
+    @ParameterizedTest
+    @CsvSource({"0, 2, 900", "0, 3, 40", "900, 0, 0"})
+    void discardsALaterLogOnlyIfForced(long commitIndex, long lastLogTerm, long lastLogIndex) {
+        reportLogsWithoutAMajority(
+                new NodeStatus.Replica(1, false, false, 0, 0, commitIndex, lastLogTerm, lastLogIndex, true));
+
+        assertThatThrownBy(() -> operations.overrideRange(1, "127.0.0.2", false))
+                .hasMessageContaining("127.0.0.1 holds later writes than 127.0.0.2")
+                .hasMessageContaining("--ranges 1-1 --keep 127.0.0.2");
+        assertThat(node.commands).isEmpty();
+        assertThat(operations.overrideRange(1, "127.0.0.2", true).message())
+                .endsWith("without the later writes on 127.0.0.1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 50", "1, 900"})
+    void discardsAnEqualOrReplacedLog(long lastLogTerm, long lastLogIndex) {
+        reportLogsWithoutAMajority(new NodeStatus.Replica(1, false, false, 0, 30, 30, lastLogTerm, lastLogIndex, true));
+
+        operations.overrideRange(1, "127.0.0.2", false);
+
+        assertThat(node.commands).containsExactly(new MetadataCommand.OverrideRange(1, 1, 2, false));
+    }
+
+    /** Of five voters, node 1 reports {@code other}, and the log of node 2 ends at index 50 of term 2. */
+    private void reportLogsWithoutAMajority(NodeStatus.Replica other) {
+        node.addMember(4, "127.0.0.4");
+        node.addMember(5, "127.0.0.5");
+        node.replicas = List.of(1L, 2L, 3L, 4L, 5L);
+        node.statuses.remove(3L);
+        node.statuses.put(1L, FakeNode.createStatus(1, List.of(other), List.of()));
+        var survivor = new NodeStatus.Replica(1, false, false, 0, 30, 30, 2, 50, false);
+        node.statuses.put(2L, FakeNode.createStatus(2, List.of(survivor), List.of()));
     }
 
     @ParameterizedTest
