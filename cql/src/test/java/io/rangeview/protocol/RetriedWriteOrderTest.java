@@ -3,12 +3,22 @@ package io.rangeview.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.context.DriverContext;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.time.TimestampGenerator;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.Result;
 import io.rangeview.request.RequestException;
 import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +56,35 @@ class RetriedWriteOrderTest {
     }
 
     @Test
+    void resendAfterUnpreparedKeepsItsFirstTimestamp() {
+        firstAttempt.complete(null);
+        DriverConfigLoader configuration = DriverConfigLoader.programmaticBuilder()
+                .withBoolean(DefaultDriverOption.PREPARE_ON_ALL_NODES, false)
+                .withClass(DefaultDriverOption.TIMESTAMP_GENERATOR_CLASS, CountingGenerator.class)
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofMinutes(1))
+                .build();
+        try (CqlSession session =
+                cluster.createSessionBuilder().withConfigLoader(configuration).build()) {
+            BoundStatement update = session.prepare(UPDATE.formatted("first")).bind();
+            CountingGenerator generator =
+                    (CountingGenerator) session.getContext().getTimestampGenerator();
+            long startMicros = generator.next();
+            List<Long> firstTimestamps = new ArrayList<>();
+            for (Node node : session.getMetadata().getNodes().values()) {
+                firstTimestamps.add(generator.lastMicros.get() + 1);
+                session.execute(update.setNode(node));
+            }
+
+            assertThat(generator.lastMicros.get() - startMicros)
+                    .as("attempt count")
+                    .isEqualTo(3);
+            assertThat(cluster.database.writes)
+                    .map(attempt -> attempt.write().timestamp().micros())
+                    .isEqualTo(firstTimestamps);
+        }
+    }
+
+    @Test
     @ExpectedFailure(message = "[timestamps of the first write]")
     void retryAfterUnavailableStaysBeforeTheNextWrite() {
         try (CqlSession session = cluster.createSessionBuilder().build()) {
@@ -63,5 +102,20 @@ class RetriedWriteOrderTest {
                     .as("timestamps of the first write")
                     .allMatch(attempt -> attempt.write().timestamp().micros() < secondMicros);
         }
+    }
+
+    /** Returns consecutive timestamps. The driver creates it by reflection. */
+    public static final class CountingGenerator implements TimestampGenerator {
+        private final AtomicLong lastMicros = new AtomicLong(1_000_000);
+
+        public CountingGenerator(DriverContext context) {}
+
+        @Override
+        public long next() {
+            return lastMicros.incrementAndGet();
+        }
+
+        @Override
+        public void close() {}
     }
 }
