@@ -113,6 +113,7 @@ public record ArchiveSegment(
         private long schemaVersion;
         private long digestDelta;
         private int imageCount;
+        private boolean repeatsSchemaVersion;
 
         public Builder(ArchiveSegment previous, RandomGenerator random) {
             this.id = random.nextLong(START_ID + 1, Long.MAX_VALUE);
@@ -134,8 +135,14 @@ public record ArchiveSegment(
             if (change instanceof ArchivedChange.TransactionPart part) {
                 maxTransactionMicros = Math.max(maxTransactionMicros, part.transactionMicros());
             } else if (change instanceof ArchivedChange.SchemaVersion schema) {
+                repeatsSchemaVersion |= schema.version() <= schemaVersion;
                 schemaVersion = schema.version();
             }
+        }
+
+        /** Returns whether an image has a schema version that does not exceed that of an earlier one. One history of a range has none. */
+        public boolean repeatsSchemaVersion() {
+            return repeatsSchemaVersion;
         }
 
         public int getImageCount() {

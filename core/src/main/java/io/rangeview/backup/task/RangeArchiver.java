@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * Copies the new images of one range to segments. They must lead from the digests of the cursor to those of the range, so a lost image
+ * Copies the new images of one range to segments. They must lead from the digests and the schema version of the cursor to those of the range, so a lost image
  * or another history of the range is a gap. It must keep up with the writes, so it does not wait for the maintenance budget.
  */
 final class RangeArchiver {
@@ -138,6 +138,7 @@ final class RangeArchiver {
                     return builder.getByteCount() < getSegmentBytes();
                 });
         checkNoGap(isComplete, task.range(), start);
+        checkSchemaHistory(!builder.repeatsSchemaVersion());
         return builder.finishFile(task.directory());
     }
 
@@ -149,10 +150,18 @@ final class RangeArchiver {
         if (digestSum != state.sumTableDigests()) {
             throw createGapFailure(task.range(), "has rows that do not follow from its archived changes");
         }
+        checkSchemaHistory(lastSegment.schemaVersion() == 0
+                || lastSegment.schemaVersion() == state.getSchema().getSchema().version());
         return TaskResult.fromCursor(
                 new ArchiveCursor(state.getEpoch(), state.getPosition().index(), digestSum, lastSegment),
                 byteCount,
                 imageCount);
+    }
+
+    private void checkSchemaHistory(boolean isContinuous) {
+        if (!isContinuous) {
+            throw createGapFailure(task.range(), "has a schema that does not follow from its archived changes");
+        }
     }
 
     private static void checkHistory(int range, ArchiveCursor cursor, LocalReplicas.ReplicaPosition current) {

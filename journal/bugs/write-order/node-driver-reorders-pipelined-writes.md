@@ -1,0 +1,13 @@
+# The Node driver reorders pipelined writes before it takes their timestamps (open)
+
+**Found by** an independent model tester (clients), with version 4.10.0. Release 0.4.0 gives the same results.
+
+**How it showed.** `Promise.all([write(1), write(2)])` left 1 in the row in 10 of 10 trials, without a fault: if the first write was the first use of a prepared statement, a prepared statement before a text one, or a prepared batch before a prepared statement or text.
+
+**Cause.** The driver takes a timestamp when it constructs the request, after it has awaited the preparation. A call with more such steps gets the later timestamp, and is sent later.
+
+**Why no server can prevent it.** The requests have the same bytes, order and timing as those of an application that has made the calls in the other order. Refusing them would refuse all pipelining.
+
+**Remedy.** With the `timestamp` option on each write, from one generator, 0 of 250 trials failed. The manual had promised the order without it, and now requires it.
+
+**Test.** None: a test of the server cannot show it.
