@@ -205,6 +205,7 @@ SELECT tx + a, a + a, tx + '!' FROM scalars WHERE k = 1
 SELECT ts + 1y, ts - 1mo2h, da + 1y, da - 1d, ts + du FROM scalars WHERE k = 1
 SELECT da + 1h FROM scalars WHERE k = 1
 SELECT abs(si), abs(de), abs(f), round(de), round(f), round(k), exp(k), exp(f), log(db), log10(db), log(b), log10(vi) FROM scalars WHERE k = 1
+SELECT round(db / 4e20), round(db / -4e20), round(db / 1e4) FROM scalars WHERE k = 1
 INSERT INTO scalars (k, b, db, f, de, tx, ts, da, ty, vi, du) VALUES (2 + 2, 2147483647 + 1, 1 / 2, -(1.5), 1.5 * 2, 'a' + 'b', '2020-01-01 00:00+0000' + 1d, '2020-01-31' + 1mo, 100 + 100, 7 % 4, -P1D)
 INSERT INTO scalars (k, b, db, f, du, si) VALUES (5, (bigint) 1 + 2, -Infinity, -NaN, P0001-02-03T04:05:06, abs(-3))
 INSERT INTO scalars (k, ts, b, vi, bl) VALUES (6, toTimestamp('2020-01-01') - 1h, blobAsBigint(0x0000000000000001), (int) 5, intAsBlob(1))

@@ -41,6 +41,9 @@ class ExpressionTest {
             abs(weight)                    | float     | 2.5
             round((float) 3e9)             | float     | 3.0E9
             round((double) -1e19)          | double    | -1.0E19
+            round((double) 1e21 / 4e20)    | double    | 3.0
+            round((double) 1e21 / -4e20)   | double    | -2.0
+            round((double) 1e21 / 1e4)     | double    | 1.0E17
             round(weight)                  | float     | -2.0
             round(price)                   | decimal   | 2
             stock[2]                       | int       | 20

@@ -224,7 +224,7 @@ final class NodeReturnTest {
         assertThat(getDatabase(machine).isReachable(peer.getDisk().getNodeId())).isTrue();
         assertRefusedAtOnce(startWrite(machine, 1));
 
-        cluster.runFor(Duration.ofSeconds(5));
+        cluster.runFor(Duration.ofSeconds(3));
         cluster.waitFor(startWrite(machine, 1));
     }
 
@@ -277,7 +277,7 @@ final class NodeReturnTest {
     @Test
     void takesNoLeadershipForAWhileAfterItsSecondPartition() {
         isolateMachine(Duration.ofSeconds(12));
-        cluster.runFor(Duration.ofSeconds(12));
+        cluster.runFor(Duration.ofSeconds(7));
         assertThat(countLeaderships(machine)).isEqualTo(initialLeaderCount);
 
         isolateMachine(Duration.ofSeconds(12));

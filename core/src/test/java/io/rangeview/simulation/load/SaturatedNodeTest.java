@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose one simulated core is so slow that a few hundred writes a second saturate it. All times are simulated. */
 final class SaturatedNodeTest {
@@ -108,9 +110,10 @@ final class SaturatedNodeTest {
         }
     }
 
-    @Test
-    void writesSucceedWhileAColdNodeReturns() {
-        ShipmentCluster cluster = createCluster(1, RANGE_COUNT, COST_FACTOR / 5);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void writesSucceedWhileAColdNodeReturns(int seed) {
+        ShipmentCluster cluster = createCluster(seed, RANGE_COUNT, COST_FACTOR / 5);
         Machine returningMachine = cluster.getMachine(2);
         returningMachine.crash();
         writeSteadily(cluster, 2);

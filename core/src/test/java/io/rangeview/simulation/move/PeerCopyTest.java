@@ -23,12 +23,14 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.simulation.cluster.ClusterFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -181,14 +183,8 @@ final class PeerCopyTest {
     void rebuildsTheRowsThatAPeerWasFoundToLackAfterARestartBeforeItsNotification() {
         Machine driftedPeer = cluster.getMachine(0);
         removeViewRows(driftedPeer);
-        long driftedId = driftedPeer.getDisk().getNodeId();
-        AtomicBoolean isNotifying = new AtomicBoolean();
+        AtomicBoolean isNotifying = dropNotifications(driftedPeer);
         SimulatedNetwork network = cluster.getCluster().getNetwork();
-        // A transfer's request is opaque, so the sending class identifies the first notification.
-        network.setObserver((channel, _) ->
-                isNotifying.compareAndSet(false, channel == Channel.PEER_COPY && isCalledBy("DriftNotification")));
-        network.setFilter((_, receiverId, channel, _) ->
-                isNotifying.get() && channel == Channel.PEER_COPY && receiverId == driftedId);
         emptyTargetDisk();
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(isNotifying).isTrue();
@@ -202,16 +198,45 @@ final class PeerCopyTest {
     }
 
     @Test
-    void notifiesAPeerThatWasUnreachableUntilTheCopyEndedAfterARestart() {
+    @ExpectedFailure(message = "[rows that the drifted peer returns]")
+    void peerThatMissesItsNotificationReturnsNoIncompleteRange() {
         Machine driftedPeer = cluster.getMachine(0);
         removeViewRows(driftedPeer);
-        long driftedId = driftedPeer.getDisk().getNodeId();
+        AtomicBoolean isNotifying = dropNotifications(driftedPeer);
+        emptyTargetDisk();
+        cluster.waitUntil("the copy has compared its peers", isNotifying::get);
+        cluster.runFor(Duration.ofMillis(100));
+
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            var read = cluster.startRead(driftedPeer, DRIVER_VIEW, range, false);
+            if (ClusterFixtures.isSuccessful(cluster, read)) {
+                assertThat(read.join().rowCount())
+                        .as("rows that the drifted peer returns")
+                        .isEqualTo(cluster.listStoredRows(cluster.getMachine(1), DRIVER_VIEW, range)
+                                .size());
+            }
+        }
+    }
+
+    /** Drops the copy's messages to {@code peer} from the first notification on. The result becomes true at that time. */
+    private AtomicBoolean dropNotifications(Machine peer) {
+        long peerId = peer.getDisk().getNodeId();
         AtomicBoolean isNotifying = new AtomicBoolean();
         SimulatedNetwork network = cluster.getCluster().getNetwork();
+        // A transfer's request is opaque, so the sending class identifies the first notification.
         network.setObserver((channel, _) ->
                 isNotifying.compareAndSet(false, channel == Channel.PEER_COPY && isCalledBy("DriftNotification")));
         network.setFilter((_, receiverId, channel, _) ->
-                isNotifying.get() && channel == Channel.PEER_COPY && receiverId == driftedId);
+                isNotifying.get() && channel == Channel.PEER_COPY && receiverId == peerId);
+        return isNotifying;
+    }
+
+    @Test
+    void notifiesAPeerThatWasUnreachableUntilTheCopyEndedAfterARestart() {
+        Machine driftedPeer = cluster.getMachine(0);
+        removeViewRows(driftedPeer);
+        AtomicBoolean isNotifying = dropNotifications(driftedPeer);
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
         emptyTargetDisk();
         cluster.waitUntil("the copy has compared its peers", isNotifying::get);
         // A repair of a large table takes hours to reach those rows.
@@ -458,22 +483,29 @@ final class PeerCopyTest {
         assertThat(cluster.getCounter(target, Counter.COPIED_VIEW_ROWS)).isBetween(1L, ROW_COUNT / 2L);
     }
 
+    /** Each copy chooses its source at random. Two runs of one seed choose alike, so each range meets the damage in one of them. */
     @Test
     void replacesARangeInWhichItsSourceHasMetADamagedRow() {
-        Machine damaged = cluster.getMachine(0);
+        var secondRun = new PeerCopyTest();
+        secondRun.loadRows();
+
+        assertThat(countRangesReplacedAfterOneCopy(0) + secondRun.countRangesReplacedAfterOneCopy(1))
+                .isEqualTo(RANGE_COUNT);
+    }
+
+    private long countRangesReplacedAfterOneCopy(int damagedIndex) {
+        Machine damaged = cluster.getMachine(damagedIndex);
         deleteLargeCells(damaged);
 
-        // Each copy chooses its source at random.
-        for (int round = 0; round < 4 && cluster.getCounter(damaged, Counter.PEER_COPIES) == 0; round++) {
-            emptyTargetDisk();
-            cluster.waitUntilHealthy();
-            cluster.runFor(Duration.ofSeconds(10));
-        }
+        emptyTargetDisk();
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(10));
 
-        assertThat(cluster.getCounter(damaged, Counter.PEER_COPIES)).isPositive();
+        long replacedRangeCount = cluster.getCounter(damaged, Counter.PEER_COPIES);
         assertThat(damaged.getMetadata().unreportedDrift().driftedSegmentCount())
                 .as("segments for the next repair's result")
-                .isEqualTo(cluster.getCounter(damaged, Counter.PEER_COPIES));
+                .isEqualTo(replacedRangeCount);
+        return replacedRangeCount;
     }
 
     private long countSegmentsReportedByRepair() {

@@ -21,7 +21,9 @@ import io.rangeview.table.command.Command;
 import io.rangeview.table.migration.batchstate.LoggedBatch;
 import io.rangeview.table.migration.rank.BatchOrder;
 import io.rangeview.table.recent.RecentWrites;
+import io.rangeview.table.recent.UnfinishedParts;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -290,6 +292,45 @@ class BatchOrderTest {
         assertThat(range.lastBatch.cancellations())
                 .extracting(PartitionWrite::batchRank)
                 .containsExactly(rank);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the three batches]")
+    void rangesAgreeIfOnlyOneHasTheLaterBatchOfARaisedBatchsClient() {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first")).checkAllParts();
+        first.rank = first.rank.raiseTo(NOW_MICROS + 4);
+        Batch second = createBatch(1, 2, update(1, DEPOT, "second"));
+        second.checkPart(0);
+        Batch other = createBatch(2, 3, update(1, DEPOT, "other")).checkAllParts();
+        assertThat(second.deliverPart(0) && other.deliverPart(0) && other.deliverPart(1))
+                .isTrue();
+        assertThat(first.deliverPart(0) && first.deliverPart(1)).isTrue();
+
+        assertThat(readRows(0)).as("rows after the three batches").isEqualTo(readRows(1));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the forgotten check]")
+    void rangesAgreeAfterMoreUnfinishedPartsThanARangeRetains() {
+        Batch first = createBatch(1, 1, update(1, DEPOT, "first"), update(1, NOTE, "first"))
+                .checkAllParts();
+        first.deliverPart(0);
+        for (int count = 0; count < UnfinishedParts.MAX_ROW_COUNT; count++) {
+            createBatch(3, count, deleteRow(2 + count)).checkPart(1);
+        }
+        Batch second = createBatch(2, 2, update(1, DEPOT, "second")).checkAllParts();
+
+        second.deliverPart(0);
+        boolean wasDelivered = second.deliverPart(1);
+        assertThat(first.deliverPart(1) && (wasDelivered || second.deliverPart(1)))
+                .isTrue();
+        assertThat(readRows(0)).as("rows after the forgotten check").isEqualTo(readRows(1));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the delayed part]")
+    void rangesAgreeAfterMoreWritesToTheCellsOfADelayedPartThanARangeRetains() {
+        assertRangesAgreeAfterConflictingWrites(2 * RecentWrites.MAX_ROW_COUNT + 1);
     }
 
     @Test

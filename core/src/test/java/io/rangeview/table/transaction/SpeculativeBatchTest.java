@@ -11,6 +11,7 @@ import io.rangeview.request.IssueTime;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,19 +25,30 @@ final class SpeculativeBatchTest {
 
     @Test
     void attemptOfABlockingDriverIsChallengedBehindAnotherClientsUnfinishedBatch() {
+        assertSpeculationIsChallenged(DELAY_MICROS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[values after the speculative execution]")
+    void attemptWithoutADelayIsChallengedBehindAnotherClientsUnfinishedBatch() {
+        assertSpeculationIsChallenged(0);
+    }
+
+    private void assertSpeculationIsChallenged(long delayMicros) {
         WriteTimestamp first = issueTimestamp(CLIENT);
         WriteTimestamp speculation = issueTimestamp(CLIENT);
         startBatch(first, "first");
         ranges.deliverAll();
         startBatch(issueTimestamp(OTHER_CLIENT), "later");
         ranges.deliverAll(isRequest(Prepare.class));
-        ranges.advanceTime(DELAY_MICROS);
+        ranges.advanceTime(delayMicros);
 
         CompletableFuture<?> result = startBatch(speculation, "first");
         ranges.deliverAll(isRequest(Prepare.class));
         ranges.deliverAll();
 
         assertThat(List.of(ranges.readValue(0, STOP, DEPOT), ranges.readValue(1, STOP, DEPOT)))
+                .as("values after the speculative execution")
                 .containsOnly("later");
         assertThat(TransactionAttempt.getCause(result.exceptionNow()))
                 .matches(failure -> RequestException.hasCode(failure, RequestException.Code.UNCONFIRMED_ATTEMPT));
