@@ -70,10 +70,7 @@ final class SlowClientTest {
 
     @Test
     void clientThatStopsReadingFailsNoOtherRead() throws IOException {
-        setRowBytes(8 * MAX_RESPONSE_BYTES);
-        connectClient(4).sendRequest(0, SELECT);
-        TestCluster.waitUntil(
-                "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);
+        leaveResponseUnread(8 * MAX_RESPONSE_BYTES);
         setRowBytes(VALUE_BYTES);
 
         assertThat(connectClient(4).exchangeMessage(SELECT))
@@ -82,21 +79,35 @@ final class SlowClientTest {
     }
 
     @Test
-    void stalledClientIsClosedOnceAnotherNeedsItsMemory() throws IOException {
-        setRowBytes(8 * MAX_RESPONSE_BYTES);
-        connectClient(4).sendRequest(0, SELECT);
-        TestCluster.waitUntil(
-                "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);
+    @ExpectedFailure(message = "[first response to the large read]")
+    void clientThatStopsReadingFailsNoLargeRead() throws IOException {
+        leaveResponseUnread(8 * MAX_RESPONSE_BYTES);
         setRowBytes(MAX_RESPONSE_BYTES / 2);
-        RawClient client = connectClient(4);
 
-        TestCluster.waitUntil("the other client gets its rows", () -> {
-            try {
-                return client.exchangeMessage(SELECT) instanceof Rows;
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        });
+        assertThat(connectClient(4).exchangeMessage(SELECT))
+                .as("first response to the large read")
+                .isInstanceOf(Rows.class);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure of the paused connection]")
+    void pausedClientGetsItsResponseAfterAnotherHasNeededItsMemory() throws IOException {
+        RawClient pausedClient = leaveResponseUnread(8 * MAX_RESPONSE_BYTES);
+        setRowBytes(MAX_RESPONSE_BYTES / 2);
+
+        waitUntilAnotherClientGetsRows();
+
+        assertThat(catchThrowable(() -> pausedClient.discardBytes(8 * MAX_RESPONSE_BYTES)))
+                .as("failure of the paused connection")
+                .isNull();
+    }
+
+    @Test
+    void stalledClientIsClosedOnceAnotherNeedsItsMemory() throws IOException {
+        leaveResponseUnread(8 * MAX_RESPONSE_BYTES);
+        setRowBytes(MAX_RESPONSE_BYTES / 2);
+
+        waitUntilAnotherClientGetsRows();
 
         TestCluster.waitUntil(
                 "the stalled response is released", () -> cluster.getServer(1).getInFlightBytes() == 0);
@@ -127,15 +138,8 @@ final class SlowClientTest {
     void stalledClientIsClosedOnceAnUnpagedResultIsRefused() throws IOException {
         leaveMaximumResultUnread();
         setRowBytes(MAX_UNPAGED_BYTES);
-        RawClient client = connectClient(4);
 
-        TestCluster.waitUntil("the other client gets its rows", () -> {
-            try {
-                return client.exchangeMessage(SELECT) instanceof Rows;
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        });
+        waitUntilAnotherClientGetsRows();
     }
 
     /** At 100 kB/s, the server's socket accepts no bytes for longer than the 5 s after which a connection counts as stalled. */
@@ -189,10 +193,27 @@ final class SlowClientTest {
         cluster.getServer(1).close();
         cluster.database.memoryRootBytes = 120 * MEBIBYTE;
         cluster.startServer(1);
-        setRowBytes(MAX_UNPAGED_BYTES);
-        connectClient(4).sendRequest(0, SELECT);
+        leaveResponseUnread(MAX_UNPAGED_BYTES);
+    }
+
+    private RawClient leaveResponseUnread(int rowBytes) throws IOException {
+        setRowBytes(rowBytes);
+        RawClient client = connectClient(4);
+        client.sendRequest(0, SELECT);
         TestCluster.waitUntil(
                 "the response exceeds the limit", () -> cluster.getServer(1).getInFlightBytes() > MAX_RESPONSE_BYTES);
+        return client;
+    }
+
+    private void waitUntilAnotherClientGetsRows() throws IOException {
+        RawClient client = connectClient(4);
+        TestCluster.waitUntil("the other client gets its rows", () -> {
+            try {
+                return client.exchangeMessage(SELECT) instanceof Rows;
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
     }
 
     private void setRowBytes(int byteCount) {

@@ -3,7 +3,10 @@ package io.rangeview.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +19,22 @@ final class StoppedSiteTest {
 
     @Test
     void javaDriverReconnectsToTheRestartedNode() throws InterruptedException {
+        assertDriverReconnectsAfter(() -> cluster.getServer(1).close());
+    }
+
+    /** A node that lacks the other member announces as little as one that crashes. */
+    @Test
+    @ExpectedFailure(message = "[connections of the restarted node]")
+    void javaDriverReconnectsAfterTheOtherNodeHasCrashed() throws InterruptedException {
+        assertDriverReconnectsAfter(() -> {
+            ClusterMetadata metadata = cluster.database.getMetadata();
+            cluster.setTopology(List.of(metadata.findMember(1)), List.of());
+            cluster.getServer(1).close();
+            cluster.setTopology(metadata.members(), metadata.ranges());
+        });
+    }
+
+    private void assertDriverReconnectsAfter(Runnable secondStop) throws InterruptedException {
         try (CqlSession session = cluster.createSessionBuilder().build()) {
             cluster.database.stoppingNodeIds.add(2L);
             cluster.getServer(2).startLeaving();
@@ -25,7 +44,7 @@ final class StoppedSiteTest {
                     "the driver has followed the notices",
                     () -> session.getMetadata().getNodes().size() == 2 - announcedCount);
             cluster.getServer(2).close();
-            cluster.getServer(1).close();
+            secondStop.run();
 
             cluster.database.stoppingNodeIds.clear();
             cluster.startServer(2);

@@ -3,11 +3,13 @@ package io.rangeview.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +51,17 @@ class UnreadableFileTest {
     @CsvSource({"metadata, false", "identity, false", "identity, true"})
     void aSoleNodeKeepsItsRowsAfterAChecksumError(String fileName, boolean isDeleted)
             throws IOException, InterruptedException {
+        assertRowsSurviveDamage(List.of(fileName), isDeleted);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[data that was set aside]")
+    void aSoleNodeKeepsItsRowsAfterChecksumErrorsInBothFiles() throws IOException, InterruptedException {
+        assertRowsSurviveDamage(List.of("metadata", "identity"), false);
+    }
+
+    private void assertRowsSurviveDamage(List<String> fileNames, boolean isDeleted)
+            throws IOException, InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.startCluster(root, 1, Map.of())) {
             try (CqlSession session =
                     cluster.openSession(cluster.getCredentials().password())) {
@@ -58,12 +71,14 @@ class UnreadableFileTest {
                 session.execute("INSERT INTO k.t (id) VALUES (1)");
             }
             cluster.stopNode(1);
-            Path file = cluster.getDataDirectory(1).resolve(fileName);
-            byte[] content = Files.readAllBytes(file);
-            content[content.length / 2] ^= 1;
-            Files.write(file, content);
-            if (isDeleted) {
-                Files.delete(file);
+            for (String fileName : fileNames) {
+                Path file = cluster.getDataDirectory(1).resolve(fileName);
+                byte[] content = Files.readAllBytes(file);
+                content[content.length / 2] ^= 1;
+                Files.write(file, content);
+                if (isDeleted) {
+                    Files.delete(file);
+                }
             }
             Path setAsideDirectory = cluster.getDataDirectory(1).resolve("set-aside-1");
 
@@ -71,7 +86,7 @@ class UnreadableFileTest {
             cluster.waitUntil(() -> Files.exists(setAsideDirectory)
                     || cluster.getClient(1).describeNode().serving());
 
-            assertThat(setAsideDirectory).doesNotExist();
+            assertThat(setAsideDirectory).as("data that was set aside").doesNotExist();
             cluster.waitUntilHealthy();
             try (CqlSession session =
                     cluster.openSession(cluster.getCredentials().password())) {

@@ -71,15 +71,33 @@ class ExhaustedDiskIT {
 
     @Test
     void startsOnAVolumeWithoutFreeInodes() throws Exception {
+        limitFreeInodes(0);
+        assertThatThrownBy(() -> Files.createFile(node.getDataDirectory().resolve("other")))
+                .hasMessageContaining("No space left");
+
+        assertNodeStarts();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[hints]")
+    void hintsAtAVolumeWithFewFreeInodes() throws Exception {
+        Path otherDirectory = Files.createDirectory(node.getDataDirectory().resolve("other"));
+        for (int number = 0; number < 10_000; number++) {
+            Files.createFile(otherDirectory.resolve(String.valueOf(number)));
+        }
+        limitFreeInodes(1_000);
+        assertNodeStarts();
+
+        assertThat(node.createAdminClient().getStatus().hints()).as("hints").anyMatch(hint -> hint.contains("inodes"));
+    }
+
+    private void limitFreeInodes(int freeCount) throws IOException, InterruptedException {
         Path directory = node.getDataDirectory();
         long usedCount;
         try (Stream<Path> paths = Files.walk(directory)) {
             usedCount = paths.count();
         }
-        SystemCommands.runCommand("mount", "-o", "remount,nr_inodes=" + usedCount, directory);
-        assertThatThrownBy(() -> Files.createFile(directory.resolve("other"))).hasMessageContaining("No space left");
-
-        assertNodeStarts();
+        SystemCommands.runCommand("mount", "-o", "remount,nr_inodes=" + (usedCount + freeCount), directory);
     }
 
     private void assertNodeStartsOnFullDisk() throws IOException, InterruptedException {

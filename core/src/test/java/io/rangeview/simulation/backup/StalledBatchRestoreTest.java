@@ -16,6 +16,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
@@ -35,10 +36,12 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -300,6 +303,33 @@ class StalledBatchRestoreTest {
                 .isNull();
     }
 
+    @Test
+    @ExpectedFailure(message = "depends on a later one")
+    void restoresTimeOfWriteThatWaitsForLaterBatchBesideStalledPart() {
+        startArchive(cluster);
+        startStalledBatches(createRangeDelete(10, 20));
+        Machine coordinator = getLeader(stalledId);
+        // The remote prepare of the second batch follows the restored time, and a write queues behind its local one
+        // before that.
+        network.setFilter((_, _, channel, message) ->
+                channel == Channel.REQUEST && (isPrepare(message) || isCommitOrResolve(message)));
+        List<PartitionWrite> parts = Stream.of(stalledId, FIRST_ID)
+                .map(id -> createPart(id, createUpsert(0, LATER_DRIVER, 1)))
+                .toList();
+        var _ = cluster.call(coordinator, node -> node.getDatabase().writeBatch(parts));
+        cluster.runFor(Duration.ofMillis(20));
+        var _ = cluster.startWrite(coordinator, stalledId, List.of(createUpsert(0, INITIAL_DRIVER, 1)));
+        cluster.runFor(Duration.ofMillis(20));
+        long timeMicros = getTimeMicros(cluster);
+        cluster.runFor(Duration.ofMillis(20));
+        network.setFilter((_, _, channel, message) -> channel == Channel.REQUEST && isCommitOrResolve(message));
+        finishBatches();
+
+        assertThat(ArchiveFixtures.runRestore(cluster, timeMicros, "copy").failure())
+                .as("failure of the restore")
+                .isNull();
+    }
+
     private RowOperation createRangeDelete(int startStop, int endStop) {
         byte[] prefix = RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(stalledId)));
         return new RowOperation.DeleteRange(new KeyRange(
@@ -343,19 +373,30 @@ class StalledBatchRestoreTest {
     }
 
     private static boolean isCommitOrResolve(byte[] message) {
+        return findWrite(message)
+                .filter(write -> write.kind() == WriteKind.TRANSACTION_STEP)
+                .map(write -> (int) write.payload()[0])
+                .filter(tag -> tag == TransactionRequest.COMMIT_TAG || tag == TransactionRequest.RESOLVE_TAG)
+                .isPresent();
+    }
+
+    private static boolean isPrepare(byte[] message) {
+        return findWrite(message)
+                .filter(write -> write.kind() != WriteKind.TRANSACTION_STEP)
+                .isPresent();
+    }
+
+    private static Optional<EncodedWrite> findWrite(byte[] message) {
         var reader = new ByteReader(message);
         if (reader.readByte() != REQUEST_TAG) {
-            return false;
+            return Optional.empty();
         }
         reader.skip(Long.BYTES); // The call id.
         var _ = reader.readVarInt(); // The attempt.
         var _ = reader.readVarInt(); // The range.
-        if (!(RangeRequest.readFrom(reader) instanceof RangeRequest.Write request)
-                || request.write().kind() != WriteKind.TRANSACTION_STEP) {
-            return false;
-        }
-        int tag = request.write().payload()[0];
-        return tag == TransactionRequest.COMMIT_TAG || tag == TransactionRequest.RESOLVE_TAG;
+        return RangeRequest.readFrom(reader) instanceof RangeRequest.Write request
+                ? Optional.of(request.write())
+                : Optional.empty();
     }
 
     private PartitionWrite createPart(int id, RowOperation operation) {

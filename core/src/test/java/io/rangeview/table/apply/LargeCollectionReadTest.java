@@ -20,6 +20,7 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.read.RowReader;
+import io.rangeview.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,10 +48,7 @@ final class LargeCollectionReadTest {
     @EnumSource(names = {"VALUE", "WRITE_TIME"})
     void buildsOneLargeResultAtATimeIfTwoExceedTheLimit(Selector.Kind kind) {
         Simulator simulator = new Simulator(1);
-        SimulatedDisk disk = new SimulatedDisk(simulator);
-        ShardRuntime runtime = new SimulatedProcess(
-                        new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), disk, 1)
-                .getShard(0);
+        ShardRuntime runtime = createRuntime(simulator);
         ReadThrottle throttle = new ReadThrottle(
                 runtime, new PendingTasks(), new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1));
         ReadRequest request = createRequest(kind);
@@ -76,12 +74,7 @@ final class LargeCollectionReadTest {
     @Test
     void largeReadWaitsForALargeEntryAndDelaysNoSmallRead() {
         Simulator simulator = new Simulator(1);
-        ShardRuntime runtime = new SimulatedProcess(
-                        new SimulatedNetwork(simulator),
-                        SimulatedNetwork.getAddress(0),
-                        new SimulatedDisk(simulator),
-                        1)
-                .getShard(0);
+        ShardRuntime runtime = createRuntime(simulator);
         MemoryAccounts memory = new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1);
         ReadThrottle throttle = new ReadThrottle(runtime, new PendingTasks(), memory);
         ReadRequest request = createRequest(Selector.Kind.VALUE, Selector.Kind.WRITE_TIME);
@@ -99,6 +92,39 @@ final class LargeCollectionReadTest {
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(events).containsExactly("small", "large");
         assertThat(memory.sumUsedBytes(MemoryUse.PARTITION_READS)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[outcome of the large read]")
+    void largeReadIsAnsweredBesideContinuousLargeEntries() {
+        Simulator simulator = new Simulator(1);
+        ShardRuntime runtime = createRuntime(simulator);
+        MemoryAccounts memory = new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1);
+        ReadRequest request = createRequest(Selector.Kind.VALUE, Selector.Kind.WRITE_TIME);
+        List<String> events = new ArrayList<>();
+        memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(80 << 20);
+
+        ReadThrottle.Read read = new ReadThrottle(runtime, new PendingTasks(), memory)
+                .createRead(
+                        request, runtime.getNowNanos() + Duration.ofSeconds(2).toNanos(), _ -> events.add("refused"));
+        read.submit(() -> read.readRows(range.range.baseStore, request, List.of()), _ -> events.add("answered"));
+        // Each entry starts in the turn in which the previous one ends.
+        for (int count = 0; count < 30; count++) {
+            simulator.runFor(Duration.ofMillis(100));
+            memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(0);
+            memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(80 << 20);
+        }
+
+        assertThat(events).as("outcome of the large read").containsExactly("answered");
+    }
+
+    private static ShardRuntime createRuntime(Simulator simulator) {
+        return new SimulatedProcess(
+                        new SimulatedNetwork(simulator),
+                        SimulatedNetwork.getAddress(0),
+                        new SimulatedDisk(simulator),
+                        1)
+                .getShard(0);
     }
 
     @Test

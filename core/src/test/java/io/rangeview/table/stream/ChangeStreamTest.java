@@ -22,6 +22,7 @@ import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.state.PendingWork;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -149,6 +150,19 @@ final class ChangeStreamTest {
 
         assertThat(range.apply(newWrite).getFirst().failure())
                 .as("refusal of the write after the truncation")
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal after 4 million entries]")
+    void acceptsAWriteAfterATruncationHoweverLongAnEarlierDeleteIsUnfinished() {
+        startLargeDelete();
+        stream.truncateTable();
+        range.getState().skipToIndex(range.getAppliedIndex() + 4_000_001);
+        byte[] newWrite = encodeLaterWrite(getTable().id(), TestRange.update(1, TestRange.NOTE, "y"));
+
+        assertThat(range.apply(newWrite).getFirst().failure())
+                .as("refusal after 4 million entries")
                 .isNull();
     }
 
