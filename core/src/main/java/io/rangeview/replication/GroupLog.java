@@ -7,6 +7,7 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.HardState;
 import io.rangeview.raft.LogPosition;
 import io.rangeview.raft.RecoveredState;
+import io.rangeview.raft.WitnessPosition;
 import io.rangeview.replication.audit.NodeValueKeys;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.log.StoredGroup;
@@ -76,15 +77,22 @@ final class GroupLog {
         }
     }
 
-    void saveWitnessPosition(AppliedPosition position) {
+    void saveWitnessPosition(WitnessPosition position) {
         ByteWriter writer = new ByteWriter();
-        Memberships.writePosition(position, writer);
+        Memberships.writePosition(position.committed(), writer);
+        writer.writeVarLong(position.releasableIndex());
         raftLog.saveGroupValue(groupId, writer.toByteArray());
     }
 
-    Optional<AppliedPosition> findWitnessPosition() {
+    /** Release 0.4.0 neither writes nor reads the releasable index. */
+    Optional<WitnessPosition> findWitnessPosition() {
         byte[] value = raftLog.getGroupValue(groupId);
-        return value.length == 0 ? Optional.empty() : Optional.of(Memberships.readPosition(new ByteReader(value)));
+        if (value.length == 0) {
+            return Optional.empty();
+        }
+        ByteReader reader = new ByteReader(value);
+        AppliedPosition committed = Memberships.readPosition(reader);
+        return Optional.of(new WitnessPosition(committed, reader.hasRemaining() ? reader.readVarLong() : 0));
     }
 
     void removeWitnessPosition() {

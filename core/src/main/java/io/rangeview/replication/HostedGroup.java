@@ -11,6 +11,7 @@ import io.rangeview.raft.RaftNode;
 import io.rangeview.raft.RaftOutput;
 import io.rangeview.raft.RecoveredState;
 import io.rangeview.raft.SyncPoint;
+import io.rangeview.raft.WitnessPosition;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
@@ -68,8 +69,8 @@ final class HostedGroup implements RaftGroup {
                 log, host.entryBudget(), runtime.foregroundWorkers(), this::handleLoadedCommits);
         RecoveredState state = log.recoverState(epoch);
         boolean isWitness = stateMachine instanceof WitnessStateMachine;
-        AppliedPosition applied =
-                isWitness ? log.findWitnessPosition().orElse(position).advanceToBase(state.base()) : position;
+        WitnessPosition witnessPosition = log.findWitnessPosition().orElse(new WitnessPosition(position, 0));
+        AppliedPosition applied = isWitness ? witnessPosition.committed().advanceToBase(state.base()) : position;
         quorumWait = new QuorumWait(groupId, state.hardState().term() == 0, host.availability(), host.diskEvidence());
         node = new RaftNode(
                 runtime.nodeId(),
@@ -80,7 +81,7 @@ final class HostedGroup implements RaftGroup {
                 runtime.random(),
                 quorumWait::isExcused);
         if (isWitness) {
-            node.becomeWitness(log::saveWitnessPosition);
+            node.becomeWitness(witnessPosition.releasableIndex(), log::saveWitnessPosition);
         } else {
             log.removeWitnessPosition();
         }
@@ -89,10 +90,8 @@ final class HostedGroup implements RaftGroup {
         node.setReadBarrier(this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
         node.setReturnDetector(_ -> host.isDiskNeverRestored());
-        // A new epoch has term 0. A state machine that is behind the log's base may have an outdated membership.
-        if (host.isDiskNeverRestored()
-                && state.hardState().term() > 0
-                && applied.index() >= state.base().index()) {
+        // A new epoch has term 0. Raft takes no membership from a state machine that is behind the log's base.
+        if (host.isDiskNeverRestored() && state.hardState().term() > 0) {
             node.markDiskCurrent();
         }
         quorumWait.verifySoleVoter(node);

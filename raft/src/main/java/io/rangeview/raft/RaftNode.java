@@ -50,10 +50,11 @@ public final class RaftNode {
     /**
      * Declares, before the first input, that this replica is a {@link Witness}.
      *
+     * @param releasableIndex that of the last stored position, or 0
      * @param positionWriter stores the position for the next start, in order with the writes of {@link RaftOutput}
      */
-    public void becomeWitness(Consumer<AppliedPosition> positionWriter) {
-        replica.witness = new Witness(replica, positionWriter);
+    public void becomeWitness(long releasableIndex, Consumer<WitnessPosition> positionWriter) {
+        replica.witness = new Witness(replica, releasableIndex, positionWriter);
     }
 
     public boolean isWitness() {

@@ -10,17 +10,27 @@ import org.jspecify.annotations.Nullable;
  * catches up a full replica, and transfers the leadership.
  *
  * <p>Invariant: {@code releasableIndex <= redundantIndex}, and the saved position has the last membership up to {@code releasableIndex}.
+ * Neither index falls: a new leader announces 0 beside dead replicas, and entries that became required again would keep the shared log from
+ * being trimmed. For the same reason, {@code releasableIndex} is saved with the position.
  */
 final class Witness {
+    /** About one second of heartbeats. */
+    private static final int RETENTIONS_PER_SAVE = 7;
+
     private final Replica replica;
-    private final Consumer<AppliedPosition> positionWriter;
+    private final Consumer<WitnessPosition> positionWriter;
     private @Nullable Membership savedMembership;
     private long redundantIndex;
     private long pinnedIndex;
     private long releasableIndex;
+    private long savedReleasableIndex;
+    private long unsavedRetentionCount;
 
-    Witness(Replica replica, Consumer<AppliedPosition> positionWriter) {
+    Witness(Replica replica, long releasableIndex, Consumer<WitnessPosition> positionWriter) {
         this.replica = replica;
+        this.redundantIndex = releasableIndex;
+        this.releasableIndex = releasableIndex;
+        this.savedReleasableIndex = releasableIndex;
         this.positionWriter = positionWriter;
     }
 
@@ -33,7 +43,8 @@ final class Witness {
     }
 
     void handleRetention(Message.Retention retention) {
-        redundantIndex = retention.redundantIndex();
+        redundantIndex = Math.max(redundantIndex, retention.redundantIndex());
+        unsavedRetentionCount++;
         pinnedIndex = retention.pinnedIndex();
     }
 
@@ -52,14 +63,17 @@ final class Witness {
         ReplicaLog log = replica.log;
         long commitIndex = log.getCommitIndex();
         Membership membership = log.getMemberships().getCommitted();
-        if (!Objects.equals(membership, savedMembership)) {
+        releasableIndex = Math.min(commitIndex, redundantIndex);
+        if (!Objects.equals(membership, savedMembership)
+                || (unsavedRetentionCount >= RETENTIONS_PER_SAVE && releasableIndex > savedReleasableIndex)) {
             savePosition(new AppliedPosition(commitIndex, log.getTerms().getTerm(commitIndex), membership));
         }
-        releasableIndex = Math.min(commitIndex, redundantIndex);
     }
 
     private void savePosition(AppliedPosition position) {
         savedMembership = position.membership();
-        positionWriter.accept(position);
+        savedReleasableIndex = releasableIndex;
+        unsavedRetentionCount = 0;
+        positionWriter.accept(new WitnessPosition(position, releasableIndex));
     }
 }

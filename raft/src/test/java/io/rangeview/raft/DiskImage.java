@@ -8,6 +8,7 @@ final class DiskImage {
     HardState hardState = HardState.INITIAL;
     LogPosition base = new LogPosition(0, 0);
     AppliedPosition applied;
+    long releasableIndex;
     private final List<Entry> entries = new ArrayList<>();
 
     DiskImage(AppliedPosition applied) {
@@ -18,6 +19,7 @@ final class DiskImage {
         DiskImage copy = new DiskImage(applied);
         copy.hardState = hardState;
         copy.base = base;
+        copy.releasableIndex = releasableIndex;
         copy.entries.addAll(entries);
         return copy;
     }

@@ -29,7 +29,7 @@ final class ScriptedReplica implements RaftOutput {
         AppliedPosition founding = new AppliedPosition(0, 0, membership);
         node = new RaftNode(1, options, RecoveredState.EMPTY, founding, this, new SplittableRandom(1), _ -> false);
         if (membership.witnesses().contains(1L)) {
-            node.becomeWitness(witnessPositions::add);
+            node.becomeWitness(0, position -> witnessPositions.add(position.committed()));
         }
         node.markVerified();
         completeSyncs();

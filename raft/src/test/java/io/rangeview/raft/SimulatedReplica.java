@@ -83,7 +83,7 @@ final class SimulatedReplica implements RaftOutput {
                 group.random,
                 group.lostNodeIds::contains);
         if (isWitness()) {
-            node.becomeWitness(this::saveWitnessPosition);
+            node.becomeWitness(currentImage.releasableIndex, this::saveWitnessPosition);
         }
         node.setDiskStallDetector(group.stalledNodeIds::contains);
         node.setConnectionDetector(nodeId -> group.areProofsEnabled && group.isConnected(id, nodeId));
@@ -236,8 +236,11 @@ final class SimulatedReplica implements RaftOutput {
         }
     }
 
-    private void saveWitnessPosition(AppliedPosition position) {
-        write(image -> image.applied = position);
+    private void saveWitnessPosition(WitnessPosition position) {
+        write(image -> {
+            image.applied = position.committed();
+            image.releasableIndex = position.releasableIndex();
+        });
     }
 
     private void write(Consumer<DiskImage> change) {

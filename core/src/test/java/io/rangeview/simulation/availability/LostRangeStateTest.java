@@ -14,7 +14,6 @@ import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.replica.RangeSalvage;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +44,6 @@ final class LostRangeStateTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[failed reads]")
     void rangeContinuesWithAnUnreadableState() {
         WriteSet writes = new WriteSet();
         for (Family family : Family.values()) {

@@ -14,12 +14,12 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.storage.log.RaftLogOptions;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On five nodes, range 0 loses its leader and another replica, while the other ranges take writes. */
 final class WitnessLogGrowthTest {
@@ -33,9 +33,9 @@ final class WitnessLogGrowthTest {
             NodeOptions.DEFAULT,
             LOG_OPTIONS);
 
-    @Test
-    @ExpectedFailure(message = "[log segments of the witness]")
-    void witnessTrimsItsLog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void witnessTrimsItsLog(boolean isRestarted) {
         List<RangePlacement> placements =
                 cluster.getCluster().getLatestMetadata().ranges();
         List<Long> deadIds = placements.getFirst().replicas().subList(0, 2);
@@ -48,6 +48,12 @@ final class WitnessLogGrowthTest {
         writeRange(survivor, 0, 40);
         deadIds.forEach(nodeId -> findMachine(cluster, nodeId).crash());
         cluster.runFor(Duration.ofSeconds(10));
+        if (isRestarted) {
+            witness.declareDiskNeverRestored();
+            witness.crash();
+            witness.start();
+            cluster.runFor(Duration.ofSeconds(10));
+        }
 
         writeRange(survivor, writableRange, 800);
         cluster.runFor(Duration.ofSeconds(10));
