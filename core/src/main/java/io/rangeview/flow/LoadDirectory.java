@@ -105,13 +105,19 @@ public final class LoadDirectory {
         return report == null || isInFullService(report.load());
     }
 
-    /** Returns whether the leadership of {@code range} may be transferred to {@code peerId}. */
-    public boolean acceptsLeadership(long peerId, int range) {
+    /**
+     * Returns whether the leadership of {@code range} may be transferred to {@code peerId}.
+     *
+     * @param isIsolated whether this shard reaches no majority of the members. A warm peer declines only for that same reason
+     */
+    public boolean acceptsLeadership(long peerId, int range, boolean isIsolated) {
         ReceivedReport report = findReport(peerId);
         // Fibonacci hashing spreads any regular sequence of ranges evenly.
         long rangePercentile = (Integer.toUnsignedLong(range * 0x9E3779B9) * 100) >>> Integer.SIZE;
         return !mayPeerBeReplaying(peerId)
-                && (report == null || rangePercentile < report.load().leadershipPercent());
+                && (report == null
+                        || rangePercentile < report.load().leadershipPercent()
+                        || (isIsolated && report.load().phase() == NodePhase.SERVING));
     }
 
     /**

@@ -268,7 +268,7 @@ final class Shard {
                         metadataService,
                         this::findLocalReplica,
                         this::shouldAvoid,
-                        loads::acceptsLeadership)
+                        (peerId, range) -> loads.acceptsLeadership(peerId, range, connectivity.isIsolated()))
                 .start();
     }
 

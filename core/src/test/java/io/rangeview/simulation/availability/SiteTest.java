@@ -21,7 +21,6 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.cluster.SiteLayout;
 import io.rangeview.simulation.cluster.SteadyLoad;
 import io.rangeview.simulation.model.ModelRow;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +140,6 @@ final class SiteTest {
 
     /** The sites have 2, 1 and 1 nodes, so the survivors are a majority of each range, but not of the members. */
     @Test
-    @ExpectedFailure(message = "[leaders in the preferred site]")
     void leadersMoveToAnotherPreferredSiteAfterTheLargestIsLost() {
         createCluster(4, false, EQUIDISTANT_SITES);
         preferSite("site0");
