@@ -211,15 +211,35 @@ final class MovePlanner {
                             .thenComparing(nodeId -> health.downDurations()
                                     .getOrDefault(nodeId, Duration.ZERO)
                                     .negated()));
-            planTransfer(range, model.getNode(sourceId), ReplicaMove.Reason.REPLACE);
+            if (!planTransfer(range, model.getNode(sourceId), ReplicaMove.Reason.REPLACE)
+                    && placement.getVoters().size() > layout.getVoterCount()
+                    && isGivenUp(sourceId)
+                    && !planShrink(
+                            range, placement, listSurplusVoters(placement).getLast())) {
+                // Only a witness can take the second copy, and the majority needs each of those until a dead replica
+                // has left.
+                planShrink(range, placement, sourceId);
+            }
             return;
         }
         Optional<Long> surplusId =
                 listSurplusVoters(placement).reversed().stream().min(Comparator.comparing(health::isLive));
+        List<Long> downReplicaIds = listDownReplicas(placement, Duration.ZERO);
+        if (surplusId
+                        .filter(nodeId -> placement.isHeldBy(nodeId) && health.isLive(nodeId))
+                        .isPresent()
+                && !downReplicaIds.isEmpty()) {
+            // No live copy is deleted beside a dead one. A surplus replica takes the view slot that the dead one frees.
+            downReplicaIds.reversed().stream()
+                    .filter(this::isGivenUp)
+                    .findFirst()
+                    .ifPresent(nodeId -> planShrink(range, placement, nodeId));
+            return;
+        }
         // An exchange keeps the voter count, but needs a further node.
         boolean isExchangeable = (lacksReplica(placement) || lacksWitness(placement))
-                && activeMemberCount
-                        > placement.getVoters().stream().filter(this::isActive).count();
+                && model.getActiveNodes().stream()
+                        .anyMatch(node -> !placement.hasMember(node.getId()) && !isGivenUp(node.getId()));
         if (surplusId.isPresent() && !isExchangeable && planShrink(range, placement, surplusId.get())) {
             return;
         }
@@ -245,7 +265,13 @@ final class MovePlanner {
         planTransfer(range, source, getRestoreReason(source));
     }
 
-    private void planTransfer(int range, PlacementModel.@Nullable Node source, ReplicaMove.Reason reason) {
+    /** Returns whether a change of the layout no longer waits for the node. */
+    private boolean isGivenUp(long nodeId) {
+        return !isActive(nodeId) || health.isDownFor(nodeId, targetTimeout);
+    }
+
+    /** Returns whether the range has a target. */
+    private boolean planTransfer(int range, PlacementModel.@Nullable Node source, ReplicaMove.Reason reason) {
         PlacementModel.Node target = model.findTarget(
                 range,
                 source,
@@ -255,6 +281,7 @@ final class MovePlanner {
         if (target != null) {
             addTransfer(new PlacementModel.Transfer(range, source, target), reason);
         }
+        return target != null;
     }
 
     /** Returns the replicas and witnesses beyond the layout's counts. */

@@ -177,6 +177,53 @@ final class PlacementModel {
     /** Returns a transfer that spreads the range over more machines or racks, or null. */
     @Nullable
     Transfer findSpreadingTransfer(int range, Predicate<Node> isReceiver) {
+        Transfer transfer = findConflictReducingTransfer(range, isReceiver);
+        return transfer != null ? transfer : findEnablingTransfer(range, isReceiver);
+    }
+
+    /**
+     * Returns a transfer of a further slot that adds no conflict, and after which another transfer removes one, or null. View slots in sites
+     * a, a and b beside witnesses in c and c need it: a view slot that moved first would give c a majority.
+     */
+    private @Nullable Transfer findEnablingTransfer(int range, Predicate<Node> isReceiver) {
+        for (int slot = ReplicaLayout.VIEW_SLOT_COUNT; slot < getReplicas(range).size(); slot++) {
+            Node source = getReplicas(range).get(slot);
+            if (!wouldSpreadViewSlots(range, source)) {
+                continue;
+            }
+            List<Node> targets = activeNodes.stream()
+                    .filter(node -> canReplace(range, source, node) && isReceiver.test(node))
+                    .sorted(createLoadOrder(range, source))
+                    .toList();
+            for (Node target : targets) {
+                var transfer = new Transfer(range, source, target);
+                applyTransfer(transfer);
+                boolean isEnabling = findConflictReducingTransfer(range, isReceiver) != null;
+                applyTransfer(new Transfer(range, target, source));
+                if (isEnabling) {
+                    return transfer;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the view slots would have fewer conflicts among themselves with {@code node} in one of them. */
+    private boolean wouldSpreadViewSlots(int range, Node node) {
+        List<Node> viewReplicas = getReplicas(range).subList(0, ReplicaLayout.VIEW_SLOT_COUNT);
+        for (Node source : viewReplicas) {
+            int costChange = 0;
+            for (Node other : viewReplicas) {
+                costChange += other.equals(source) ? 0 : getPairCost(other, node) - getPairCost(other, source);
+            }
+            if (costChange < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Transfer findConflictReducingTransfer(int range, Predicate<Node> isReceiver) {
         List<Node> sources = new ArrayList<>(getReplicas(range));
         sources.sort(Comparator.comparingInt(Node::getReplicaCount).reversed());
         for (Node source : sources) {
@@ -271,12 +318,16 @@ final class PlacementModel {
             Node replica = getReplicas(range).get(slot);
             if (!replica.equals(source)) {
                 int weight = isViewSlot && ReplicaLayout.isViewSlot(slot) ? 2 : 1;
-                cost += hasSeveralSites && replica.siteIndex == target.siteIndex ? weight * SITE_CONFLICT_COST : 0;
-                cost += replica.machineIndex == target.machineIndex ? weight * MACHINE_CONFLICT_COST : 0;
-                cost += replica.rackIndex == target.rackIndex ? weight * RACK_CONFLICT_COST : 0;
+                cost += weight * getPairCost(replica, target);
             }
         }
         return cost;
+    }
+
+    private int getPairCost(Node first, Node second) {
+        return (hasSeveralSites && first.siteIndex == second.siteIndex ? SITE_CONFLICT_COST : 0)
+                + (first.machineIndex == second.machineIndex ? MACHINE_CONFLICT_COST : 0)
+                + (first.rackIndex == second.rackIndex ? RACK_CONFLICT_COST : 0);
     }
 
     /** Returns the slot of {@code source}, or the next free one if that is null. */
