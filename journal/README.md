@@ -160,6 +160,7 @@ describes today's.
 - [Runs of 30 minutes, and Cassandra under a memory limit](design/long-runs.md)
 - [Faults on separate machines](design/real-machine-faults.md)
 - [Weakened checks outside the simulation](design/weakened-checks-on-processes.md)
+- [Checks that were loosened up to 0.4.0](design/restored-checks.md)
 - [Review of the data path](design/review-findings.md)
 
 ## Bugs

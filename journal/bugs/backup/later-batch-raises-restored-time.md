@@ -15,6 +15,6 @@ The stalled part depends on none of those. The selector reads backwards, and mee
 **Rejected.** The time of the prepare in a part's image would not help existing archives. A refusal without the second pass would refuse the times of both finds.
 
 **Cost.** That refusal, and a second read of the range's last segments in such a case. A task that runs on a node of 0.4.0 still raises the bound.
-An independent model tester (backup) met the refusal for 8 of 144 times around pauses of 2 s of one node, under logged batches. Release 0.4.0 refused none, and one of its restores had a later write. That is open, and has no test.
+An independent model tester (backup) met the refusal for 8 of 144 times around pauses of 2 s of one node, under logged batches. Release 0.4.0 refused none, and one of its restores had a later write. That is open. `StalledBatchRestoreTest.restoresTimeOfWriteThatWaitsForLaterBatchBesideStalledPart` shows one such history: a write arrives before the restored time, and queues behind a batch whose other prepare follows that time.
 
 **Test.** `CutSelectorTest.omitsLaterBatchThatHasPassedStalledPartAndTheWritesAfterIt` and the two after it, and the two `refusesTimeWhose` tests. They replace the tests of the first fix.
