@@ -23,6 +23,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ClusterClock;
@@ -258,6 +259,11 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
         return readRouter.openViewCut(request, keyRanges);
+    }
+
+    @Override
+    public ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
+        return readRouter.findViewCut(request, cut);
     }
 
     @Override

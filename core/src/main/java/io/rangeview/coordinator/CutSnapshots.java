@@ -1,6 +1,7 @@
 package io.rangeview.coordinator;
 
 import io.rangeview.request.CutPosition;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,13 +21,6 @@ record CutSnapshots(List<NodeSnapshot> members) {
         /** Returns the stalled base ranges in which this snapshot is below {@code cursors}. */
         IntStream streamUnreachableRanges(List<Long> cursors) {
             return position.stalledBaseRanges().stream().filter(range -> getCursor(range) < cursors.get(range));
-        }
-
-        /** Returns {@code cursors}, with this snapshot's own for its stalled base ranges. */
-        List<Long> limitCursors(List<Long> cursors) {
-            List<Long> limitedCursors = new ArrayList<>(cursors);
-            streamUnreachableRanges(cursors).forEach(range -> limitedCursors.set(range, getCursor(range)));
-            return limitedCursors;
         }
 
         NodeSnapshot withAllRangesStalled() {
@@ -89,6 +83,13 @@ record CutSnapshots(List<NodeSnapshot> members) {
             }
         }
         return subset;
+    }
+
+    RetainedCut toRetainedCut() {
+        return new RetainedCut(members.stream()
+                .map(member ->
+                        new RetainedCut.Member(member.id(), member.position().viewRanges()))
+                .toList());
     }
 
     List<SnapshotId> listIds() {

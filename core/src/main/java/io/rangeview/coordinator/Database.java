@@ -13,6 +13,7 @@ import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
@@ -143,6 +144,11 @@ public interface Database {
      * @param keyRanges include the keys of all its reads. They are parts of partitions, or adjacent ranges of tokens
      */
     default CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
+        throw new UnsupportedOperationException("supportsViewCuts is false");
+    }
+
+    /** Returns the cut that {@link ViewCut#retainSnapshots} has kept, on any coordinator. It sends no message. */
+    default ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
         throw new UnsupportedOperationException("supportsViewCuts is false");
     }
 

@@ -9,7 +9,6 @@ import io.rangeview.request.CutKeys;
 import io.rangeview.request.CutPosition;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
-import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
@@ -21,15 +20,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link ViewCut} of one snapshot on each of as few nodes as possible. It opens in two steps, on one event loop:
+ * Opens a {@link ViewCut} of one snapshot on each of as few nodes as possible. That takes two steps, on one event loop:
  *
  * <ol>
  *   <li>Each node opens a snapshot of all view ranges that it can serve, returns its cursors, and records the frames that follow. This
@@ -40,13 +39,9 @@ import org.jspecify.annotations.Nullable;
  *
  * Later writes change neither step, so it ends under any load. In an outage, a node may be unable to reach the highest cursor of a stalled base range.
  * All reachable replicas then open a snapshot, and the cut uses some that agree. If none do, it waits, unless the view has a raised
- * {@code max_staleness}: then each node keeps its own cursors of the stalled ranges, and the results have a warning.
+ * {@code max_staleness}: then the cut has only those that agree with the snapshot of the first keys, and a read of any other keys fails.
  */
-final class DistributedCut implements ViewCut {
-    private static final String UNEQUAL_CURSORS_WARNING =
-            "A row that has moved between the selected view partitions may be missing or repeated: their reachable replicas"
-                    + " have stopped at different writes, and the view has a raised max_staleness";
-
+final class DistributedCut {
     private static final long DEFAULT_MAX_STALENESS_MICROS =
             TimeUnit.MILLISECONDS.toMicros(Schema.DEFAULT_MAX_STALENESS_MILLIS);
 
@@ -58,19 +53,15 @@ final class DistributedCut implements ViewCut {
     private final ReadRequest request;
     private final CutKeys keys;
     private final BitSet viewRanges;
-    private final boolean allowsUnequalCursors;
+    private final boolean allowsPartialCut;
 
     /** The view ranges with a reachable replica. A read that ends early may need no other. */
     private final BitSet reachableRanges;
 
     private CutSnapshots snapshots = CutSnapshots.EMPTY;
-    private List<String> warnings = List.of();
 
     /** Whether a stale snapshot has failed to reach the cut. The feeds of all stale snapshots then count as stalled. */
     private boolean hasStaleSealFailed;
-
-    /** The failure of step 2 is that of each read, because a new cut may succeed as after any lost snapshot. */
-    private @Nullable Throwable sealFailure;
 
     /** {@code executor} must use the coordinator's loop. */
     DistributedCut(
@@ -89,7 +80,7 @@ final class DistributedCut implements ViewCut {
         this.keys = keys;
         this.viewRanges = keys.computeViewRanges(layout);
         this.reachableRanges = (BitSet) viewRanges.clone();
-        this.allowsUnequalCursors = !request.isSerial()
+        this.allowsPartialCut = !request.isSerial()
                 && requireNonNull(view.view()).maxStalenessMillis() > Schema.DEFAULT_MAX_STALENESS_MILLIS;
     }
 
@@ -101,50 +92,9 @@ final class DistributedCut implements ViewCut {
                 .thenCompose(cut -> cut)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        close();
+                        router.releaseSnapshots(snapshots.listIds());
                     }
                 });
-    }
-
-    @Override
-    public CompletableFuture<ReadResult> read(ReadRequest read) {
-        if (sealFailure != null) {
-            return CompletableFuture.failedFuture(sealFailure);
-        }
-        List<SnapshotId> ids = new ArrayList<>();
-        for (long token : CutKeys.listStoredTokens(buckets, read.keys().start())) {
-            SnapshotId id = findSnapshotId(layout.getRange(token));
-            if (id == null) {
-                return failWhenReachable(read);
-            }
-            ids.add(id);
-        }
-        // A page keeps only its first few warnings.
-        return router.readRows(read.withSnapshots(SnapshotRetention.CUT, ids))
-                .thenApply(result -> result.withSnapshotIds(List.of())
-                        .withWarnings(Stream.concat(warnings.stream(), result.warnings().stream())
-                                .toList()));
-    }
-
-    @Override
-    public void close() {
-        router.releaseSnapshots(snapshots.listIds());
-    }
-
-    private @Nullable SnapshotId findSnapshotId(int viewRange) {
-        return snapshots.members().stream()
-                .filter(snapshot -> snapshot.position().viewRanges().get(viewRange))
-                .map(NodeSnapshot::id)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Waits for a replica of a view range that the cut lacks, as any read does. If one answers, a new cut can have it. */
-    private CompletableFuture<ReadResult> failWhenReachable(ReadRequest read) {
-        return router.readRows(read.withSnapshots(SnapshotRetention.NEVER, List.of()))
-                .thenCompose(_ -> CompletableFuture.failedFuture(new RequestException(
-                        RequestException.Kind.UNAVAILABLE,
-                        "One of the selected view partitions had no reachable replica; retry the read")));
     }
 
     /** The view range of a node's request selects the shard that serves all its reads, so the order starts at a random one. */
@@ -190,8 +140,18 @@ final class DistributedCut implements ViewCut {
         // A refusal only leaves fewer snapshots to choose from.
         return awaitAll(requests)
                 .exceptionally(_ -> null)
-                .thenRun(() -> retainSnapshots(
-                        snapshots.findConsistentSubset(reachableRanges).orElse(snapshots)));
+                .thenRun(() -> retainSnapshots(snapshots
+                        .findConsistentSubset(reachableRanges)
+                        .or(this::findPartialSubset)
+                        .orElse(snapshots)));
+    }
+
+    /** Returns consistent snapshots that have the first keys, if the read is not to wait for the others. */
+    private Optional<CutSnapshots> findPartialSubset() {
+        BitSet firstRanges = new BitSet();
+        CutKeys.listStoredTokens(buckets, request.keys().start())
+                .forEach(token -> firstRanges.set(layout.getRange(token)));
+        return allowsPartialCut ? snapshots.findConsistentSubset(firstRanges) : Optional.empty();
     }
 
     /** The result completes on the coordinator's loop, also if it fails. */
@@ -236,29 +196,25 @@ final class DistributedCut implements ViewCut {
             return CompletableFuture.completedFuture(null);
         }
         List<Long> cursors = snapshots.computeCursors();
-        boolean limitsCursors =
-                allowsUnequalCursors && !snapshots.computeUnreachableRanges().isEmpty();
-        warnings = limitsCursors ? List.of(UNEQUAL_CURSORS_WARNING) : List.of();
         return CompletableFuture.allOf(members.stream()
                 .map(snapshot -> router.startRead(
                         snapshot.id().viewRange(),
                         new RangeRequest.CutSeal(
-                                request.withSnapshots(SnapshotRetention.CUT, List.of(snapshot.id())),
-                                limitsCursors ? snapshot.limitCursors(cursors) : cursors)))
+                                request.withSnapshots(SnapshotRetention.CUT, List.of(snapshot.id())), cursors)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<ViewCut> finishSeal(@Nullable Throwable failure) {
         if (failure != null
-                && allowsUnequalCursors
+                && allowsPartialCut
                 && !hasStaleSealFailed
                 && snapshots.listIds().stream().anyMatch(DistributedCut::isStale)) {
             hasStaleSealFailed = true;
             retainSnapshots(CutSnapshots.EMPTY);
             return openCut();
         }
-        sealFailure = failure;
-        return CompletableFuture.completedFuture(this);
+        return CompletableFuture.completedFuture(
+                new SealedCut(router, layout, buckets, request, snapshots.toRetainedCut(), failure));
     }
 
     /** Returns whether only a raised {@code max_staleness} has let the snapshot pass the gate. */

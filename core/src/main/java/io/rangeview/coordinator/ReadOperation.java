@@ -31,7 +31,9 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
     /** The reads of a view's buckets share the weight of one read. A request that returns no rows has none. */
     @Override
     public int getWeightBytes() {
-        if (request instanceof RangeRequest.SchemaBarrier || request instanceof RangeRequest.SnapshotRelease) {
+        if (request instanceof RangeRequest.SchemaBarrier
+                || request instanceof RangeRequest.CutPaging
+                || request instanceof RangeRequest.SnapshotRelease) {
             return 0;
         }
         ReadRequest read = findRead();
@@ -45,7 +47,11 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
 
     @Override
     public @Nullable ReadRequest findViewRead() {
-        return request instanceof RangeRequest.ViewRead || request instanceof RangeRequest.CutSeal ? findRead() : null;
+        return request instanceof RangeRequest.ViewRead
+                        || request instanceof RangeRequest.CutSeal
+                        || request instanceof RangeRequest.CutPaging
+                ? findRead()
+                : null;
     }
 
     @Override
@@ -95,6 +101,7 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
         return switch (request) {
             case RangeRequest.BaseRead baseRead -> baseRead.read();
             case RangeRequest.ViewRead viewRead -> viewRead.read();
+            case RangeRequest.CutPaging paging -> paging.read();
             case RangeRequest.CutSeal seal -> seal.read();
             case RangeRequest.ReferenceRead referenceRead -> referenceRead.viewRead();
             default -> null;

@@ -17,6 +17,7 @@ import io.rangeview.request.CutKeys;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ClusterClock;
@@ -91,6 +92,12 @@ final class ReadRouter {
                         .thenComposeAsync(
                                 _ -> new DistributedCut(this, coordinator, executor, view, request, keys).openCut(),
                                 executor));
+    }
+
+    /** See {@link Database#findViewCut}. Each read of a dropped view fails. */
+    ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
+        Table view = metadataService.getMetadata().schema().findTable(request.tableId());
+        return new SealedCut(this, layout, view == null ? null : ViewBuckets.findBuckets(view), request, cut, null);
     }
 
     /** The cluster time decides which values have expired. */

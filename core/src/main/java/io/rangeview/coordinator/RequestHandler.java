@@ -101,6 +101,8 @@ final class RequestHandler {
                         callback,
                         done -> withReplica(
                                 range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
+            case RangeRequest.CutPaging paging ->
+                callback.accept(viewReader.applyCutOperation(paging.read(), paging.operation(), paging.sinceMicros()));
             case RangeRequest.SnapshotRelease release -> {
                 viewReader.getRetainedSnapshots().releaseOrSupersede(release.snapshotId());
                 callback.accept(Reply.DONE);

@@ -40,6 +40,8 @@ final class RequestValidator {
                 require(
                         read.snapshotIds().size() == 1 && cursors.size() == layout.rangeCount(),
                         "it lacks its snapshot or a cursor");
+            case RangeRequest.CutPaging paging ->
+                require(paging.read().snapshotIds().size() == 1, "it lacks its snapshot");
             case RangeRequest.ChangeRead(ChangeRequest read) ->
                 require(
                         read.valueColumnIds().size() <= MAX_COLUMN_ID

@@ -26,6 +26,9 @@ public final class ClusterClock {
     /** Clocks that are further apart than this disagree. */
     public static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
+    /** Bounds the difference between the cluster times of two nodes. */
+    public static final long MAX_DIFFERENCE_MICROS = 2 * TOLERANCE_MICROS;
+
     /**
      * The pause that a node assumes if no other clock confirms its time. It is the default {@code max_staleness} and the default
      * role lease, so that it ends both.

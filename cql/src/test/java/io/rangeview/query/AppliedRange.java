@@ -11,6 +11,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
+import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
@@ -60,6 +61,10 @@ final class AppliedRange {
         nowMicros += TimeUnit.MICROSECONDS.convert(duration);
     }
 
+    long getNowMicros() {
+        return nowMicros;
+    }
+
     long getViewDeltaCount() {
         return viewDeltaCount;
     }
@@ -95,6 +100,9 @@ final class AppliedRange {
             if (request.retention().startsPage() && !snapshotsById.containsKey(snapshotIds.getFirst())) {
                 throw RequestException.createExpiredPage();
             }
+            if (request.retention() == SnapshotRetention.CUT && !hasSnapshot(snapshotIds.getFirst())) {
+                throw new RequestException(RequestException.Kind.UNAVAILABLE, "the snapshot has expired");
+            }
             StoreReader snapshot = view == null && snapshotIds.isEmpty() ? store : getViewSnapshot(view, snapshotIds);
             ReadResult result = RowReader.readRows(snapshot, shortRequest, warnings);
             if (view != null && result.hasBaseReferences()) {
@@ -111,9 +119,17 @@ final class AppliedRange {
     }
 
     SnapshotId retainViewSnapshot(int viewId) {
-        SnapshotId id = new SnapshotId(1, 0, nextSnapshotNumber++, 0, 0);
+        SnapshotId id = new SnapshotId(1, 0, nextSnapshotNumber++, nowMicros, nowMicros);
         snapshotsById.put(id, computeView(state.getSchema().findView(viewId)));
         return id;
+    }
+
+    boolean hasSnapshot(SnapshotId snapshotId) {
+        return snapshotsById.containsKey(snapshotId);
+    }
+
+    void releaseAllSnapshots() {
+        snapshotsById.clear();
     }
 
     void releaseSnapshot(SnapshotId snapshotId) {

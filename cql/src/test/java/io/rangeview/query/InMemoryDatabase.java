@@ -24,6 +24,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteKind;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -49,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -297,24 +300,61 @@ final class InMemoryDatabase implements Database {
         return submitRequest(keyRanges, () -> {
             Table view = getTable(request.tableId());
             CutKeys keys = CutKeys.fromPlainKeys(view, keyRanges, localMetadata.getLayout());
-            List<SnapshotId> ids = List.of(range.retainViewSnapshot(view.id()));
-            return new ViewCut() {
-                @Override
-                public CompletableFuture<ReadResult> read(ReadRequest read) {
-                    assertThat(ViewBuckets.findBuckets(view) != null
-                                    || keys.containsKey(read.keys().start()))
-                            .isTrue();
-                    return InMemoryDatabase.this
-                            .read(read.withSnapshots(SnapshotRetention.CUT, ids))
-                            .thenApply(result -> result.withSnapshotIds(List.of()));
-                }
-
-                @Override
-                public void close() {
-                    releaseSnapshots(ids);
-                }
-            };
+            return new InMemoryCut(
+                    range.retainViewSnapshot(view.id()),
+                    key -> ViewBuckets.findBuckets(view) != null || keys.containsKey(key));
         });
+    }
+
+    @Override
+    public ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
+        return new InMemoryCut(cut.listIds().getFirst(), _ -> true);
+    }
+
+    void loseSnapshots() {
+        range.releaseAllSnapshots();
+    }
+
+    /** It has no history of deletes, and expires after the default {@code max_staleness}. */
+    private final class InMemoryCut implements ViewCut {
+        private final SnapshotId id;
+        private final Predicate<byte[]> keyFilter;
+
+        InMemoryCut(SnapshotId id, Predicate<byte[]> keyFilter) {
+            this.id = id;
+            this.keyFilter = keyFilter;
+        }
+
+        @Override
+        public CompletableFuture<ReadResult> read(ReadRequest read) {
+            assertThat(read.keys().start()).matches(keyFilter);
+            return InMemoryDatabase.this
+                    .read(read.withSnapshots(SnapshotRetention.CUT, List.of(id)))
+                    .thenApply(result -> result.withSnapshotIds(List.of()));
+        }
+
+        @Override
+        public RetainedCut retainSnapshots() {
+            return new RetainedCut(List.of(new RetainedCut.Member(id, new BitSet())));
+        }
+
+        @Override
+        public CompletableFuture<Void> resumeSnapshots() {
+            long ageMillis = (range.getNowMicros() - id.provenMicros()) / 1000;
+            return range.hasSnapshot(id) && ageMillis < Schema.DEFAULT_MAX_STALENESS_MILLIS
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(RequestException.createExpiredPage());
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut) {
+            return CompletableFuture.completedFuture(false);
+        }
+
+        @Override
+        public void close() {
+            releaseSnapshots(List.of(id));
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -155,7 +156,20 @@ final class MovingRowPagingTest {
         fixture.database.reads.clear();
         readPage(query);
 
-        assertThat(fixture.database.reads.getFirst().retention()).isEqualTo(SnapshotRetention.PAGE_START);
+        assertThat(fixture.database.reads.getFirst().retention())
+                .isEqualTo(query.contains("depot IN") ? SnapshotRetention.CUT : SnapshotRetention.PAGE_START);
+    }
+
+    @Test
+    void laterPageOfSeveralPartitionsShowsTheWritesFromBeforeMaxStaleness() {
+        String query = "SELECT weight FROM by_eta WHERE depot IN (-1, 0, 1)";
+        readPage(query);
+        fixture.executeQuery("UPDATE loads SET weight = 2 WHERE id = 2");
+        fixture.database.advanceTime(Duration.ofSeconds(8));
+
+        readPage(query);
+
+        assertThat(rows.stream().map(List::getFirst)).containsExactly(1, 1, 2, 1);
     }
 
     private void setEtas(IntUnaryOperator etaOfId) {

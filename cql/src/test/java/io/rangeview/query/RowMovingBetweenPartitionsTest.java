@@ -50,12 +50,21 @@ final class RowMovingBetweenPartitionsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[ids of all pages]")
     void pagesReturnEachRowOnce() {
         scheduleExchange();
 
         assertThat(fixture.selectAllPages("SELECT id FROM by_depot WHERE depot IN (1, 2)", 1))
                 .as("ids of all pages")
+                .containsExactlyInAnyOrder(List.of(1), List.of(2));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[ids of all pages of the scan]")
+    void pagesOfAScanReturnEachRowOnce() {
+        scheduleExchange();
+
+        assertThat(fixture.selectAllPages("SELECT id FROM by_depot", 1))
+                .as("ids of all pages of the scan")
                 .containsExactlyInAnyOrder(List.of(1), List.of(2));
     }
 

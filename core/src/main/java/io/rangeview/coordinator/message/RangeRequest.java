@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
+import io.rangeview.request.CutOperation;
 import io.rangeview.request.CutPosition;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
@@ -25,6 +26,7 @@ public sealed interface RangeRequest extends Encodable {
     int SNAPSHOT_RELEASE_TAG = 12;
     int CHANGE_READ_TAG = 16;
     int CUT_SEAL_TAG = 17;
+    int CUT_PAGING_TAG = 19;
 
     /**
      * A write for the leader.
@@ -70,6 +72,19 @@ public sealed interface RangeRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(CUT_SEAL_TAG));
             CutPosition.writeCursors(cursors, writer);
+        }
+    }
+
+    /**
+     * Applies {@code operation} to the snapshot of a cut that {@code read} names. It needs feature version 7.
+     *
+     * @param sinceMicros the cluster time of {@link CutOperation#CHECK_DELETES}, and otherwise 0
+     */
+    record CutPaging(ReadRequest read, CutOperation operation, long sinceMicros) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            read.writeTo(writer.writeByte(CUT_PAGING_TAG));
+            writer.writeEnum(operation).writeLong(sinceMicros);
         }
     }
 
@@ -135,6 +150,8 @@ public sealed interface RangeRequest extends Encodable {
             case CHANGE_READ_TAG -> new ChangeRead(ChangeRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case CUT_SEAL_TAG -> new CutSeal(ReadRequest.readFrom(reader), reader.readList(ByteReader::readVarLong));
+            case CUT_PAGING_TAG ->
+                new CutPaging(ReadRequest.readFrom(reader), reader.readEnum(CutOperation.values()), reader.readLong());
             case SNAPSHOT_RELEASE_TAG -> new SnapshotRelease(SnapshotId.readFrom(reader));
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
             case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());

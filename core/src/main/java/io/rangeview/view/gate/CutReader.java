@@ -48,6 +48,10 @@ final class CutReader implements ViewSnapshot.PageReader {
         return position;
     }
 
+    boolean holdsScarceMemory() {
+        return recorder.holdsScarceMemory();
+    }
+
     /** Makes the snapshot readable at its own cursors. */
     void sealUnchanged() {
         close();

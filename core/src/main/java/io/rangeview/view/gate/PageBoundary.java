@@ -18,9 +18,6 @@ import java.util.concurrent.TimeUnit;
  */
 record PageBoundary(ShardRuntime runtime, ViewGate gate, ReadRequest request, int viewRange) {
 
-    /** Bounds the difference between the cluster times of two nodes. */
-    private static final long CLOCK_MARGIN_MICROS = 2 * ClusterClock.TOLERANCE_MICROS;
-
     SnapshotId getPreviousId() {
         return request.snapshotIds().getFirst();
     }
@@ -47,7 +44,8 @@ record PageBoundary(ShardRuntime runtime, ViewGate gate, ReadRequest request, in
 
         return !isPreviousSnapshotLocal()
                 && (!status.isReady()
-                        || provenMicros - CLOCK_MARGIN_MICROS < getPreviousId().openMicros());
+                        || provenMicros - ClusterClock.MAX_DIFFERENCE_MICROS
+                                < getPreviousId().openMicros());
     }
 
     /** A view range that has been or is being built again may have been incomplete when {@code snapshot} was opened. */
@@ -60,7 +58,7 @@ record PageBoundary(ShardRuntime runtime, ViewGate gate, ReadRequest request, in
     }
 
     private long getClockMarginMicros() {
-        return isPreviousSnapshotLocal() ? 0 : CLOCK_MARGIN_MICROS;
+        return isPreviousSnapshotLocal() ? 0 : ClusterClock.MAX_DIFFERENCE_MICROS;
     }
 
     private boolean isPreviousSnapshotLocal() {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.memory.MemoryAccount;
+import io.rangeview.request.CutOperation;
 import io.rangeview.request.CutPosition;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -15,6 +16,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -156,6 +158,46 @@ public final class ViewReader {
                                 callback.accept(createSealFailure("lags too far behind the others"));
                             }
                         }));
+    }
+
+    /** Applies {@code operation} to the sealed snapshot of a cut that {@code request} names. */
+    public Reply applyCutOperation(ReadRequest request, CutOperation operation, long sinceMicros) {
+        SnapshotId id = request.snapshotIds().getFirst();
+        ViewSnapshot snapshot = retainedSnapshots.renewSnapshot(id);
+        Table view = shardMetadata.get().schema().findTable(request.tableId());
+        if (snapshot == null
+                || !(snapshot.getReader() instanceof CutReader reader)
+                || view == null
+                || view.view() == null) {
+            return new Reply.Failure(RequestException.createExpiredPage());
+        }
+        long maxStalenessNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
+        boolean isSuccessful = switch (operation) {
+            case RETAIN -> retainCut(id, reader, maxStalenessNanos, false);
+            case RESUME ->
+                reader.getPosition().viewRanges().stream()
+                                .allMatch(range -> new PageBoundary(runtime, gate, request, range)
+                                        .allowsPreviousSnapshot(
+                                                snapshot, gate.getStatus(view.id(), range), maxStalenessNanos))
+                        && retainCut(id, reader, maxStalenessNanos, true);
+            case CHECK_DELETES -> snapshot.getKeyRanges().stream().noneMatch(keys -> mayHaveDeleted(keys, sinceMicros));
+        };
+        return isSuccessful ? Reply.DONE : new Reply.Failure(RequestException.createExpiredPage());
+    }
+
+    /** Returns whether the snapshot is retained. The cuts of unfinished reads must leave memory for new ones. */
+    private boolean retainCut(SnapshotId id, CutReader reader, long maxStalenessNanos, boolean isRequired) {
+        if (!isRequired && reader.holdsScarceMemory()) {
+            retainedSnapshots.releaseOrSupersede(id);
+            return false;
+        }
+        retainedSnapshots.retainCutBetweenPages(id, maxStalenessNanos, isRequired);
+        return true;
+    }
+
+    private boolean mayHaveDeleted(KeyRange keys, long sinceMicros) {
+        int viewRange = shardMetadata.get().getLayout().getRange(RowKeys.getToken(keys.start()));
+        return gate.getMoveHistory().mayHaveDeleted(viewRange, keys, sinceMicros, runtime.clusterClock());
     }
 
     /** Adds the stalled base ranges to the position in {@code reply}. A snapshot with recent proofs has none. */

@@ -102,6 +102,11 @@ public final class FrameRecorder {
         return writes;
     }
 
+    /** Returns whether this recorder has reserved memory, and over half of the account is in use. */
+    public synchronized boolean holdsScarceMemory() {
+        return byteCount > 0 && memory.getUsedBytes() > memory.getMaxBytes() / 2;
+    }
+
     public synchronized void close() {
         isRecording = false;
         rows.clear();

@@ -1,12 +1,15 @@
 package io.rangeview.view.paging;
 
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.RowMutation;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
@@ -40,6 +43,14 @@ public final class MoveHistory {
 
     private final Long2LongHashMap arrivalMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
     private final Long2LongHashMap returnedDepartureMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** By a hash of the partition, and by view, the latest time of the delete of any key. */
+    private final Long2LongHashMap deleteMicrosBySlot = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final Long2LongHashMap deleteMicrosByViewId = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The latest time of a catch-up frame, which omits the keys that a row had in between. */
+    private final Long2LongHashMap catchUpMicrosByViewId = new Long2LongHashMap(Long.MIN_VALUE);
 
     /** Oldest first. */
     private final ArrayDeque<RowReturn> rowReturns = new ArrayDeque<>();
@@ -112,6 +123,35 @@ public final class MoveHistory {
 
     public synchronized void removeView(int viewId) {
         startMicrosByViewAndRange.remove(viewId);
+        deleteMicrosByViewId.remove(viewId);
+        catchUpMicrosByViewId.remove(viewId);
+    }
+
+    /** Records the deletes among the {@code rows} of a live frame. */
+    public synchronized void recordDeletes(List<RowMutation> rows, long nowMicros) {
+        for (RowMutation row : rows) {
+            if (row.record() == null) {
+                PartitionId partition = PartitionId.fromKey(row.key());
+                advanceTime(deleteMicrosBySlot, partition, nowMicros);
+                advanceTime(deleteMicrosByViewId, partition.viewId(), nowMicros);
+            }
+        }
+    }
+
+    public synchronized void recordCatchUp(int viewId, long nowMicros) {
+        advanceTime(catchUpMicrosByViewId, viewId, nowMicros);
+    }
+
+    /** Returns false only if none of {@code keys}, which are whole tokens of {@code viewRange}, was deleted since the cluster time {@code sinceClusterMicros}. */
+    public synchronized boolean mayHaveDeleted(
+            int viewRange, KeyRange keys, long sinceClusterMicros, ClusterClock clock) {
+        PartitionId partition = PartitionId.fromKey(keys.start());
+        boolean isOneToken = RowKeys.getToken(keys.end()) - 1 == partition.token();
+        long deleteMicros =
+                isOneToken ? deleteMicrosBySlot.get(partition.getSlot()) : deleteMicrosByViewId.get(partition.viewId());
+        return mayHaveMatchingMove(viewRange, keys.start(), sinceClusterMicros, clock, _ -> true)
+                || Math.max(deleteMicros, catchUpMicrosByViewId.get(partition.viewId()))
+                        >= sinceClusterMicros - maxClockOffsetMicros;
     }
 
     /** Records the move of a row between two keys of one partition. */
@@ -261,9 +301,12 @@ public final class MoveHistory {
     }
 
     private static void advanceTime(Long2LongHashMap microsBySlot, PartitionId partition, long timeMicros) {
-        int slot = partition.getSlot();
-        if (timeMicros > microsBySlot.get(slot)) {
-            microsBySlot.put(slot, timeMicros);
+        advanceTime(microsBySlot, partition.getSlot(), timeMicros);
+    }
+
+    private static void advanceTime(Long2LongHashMap microsByKey, int key, long timeMicros) {
+        if (timeMicros > microsByKey.get(key)) {
+            microsByKey.put(key, timeMicros);
         }
     }
 }

@@ -59,6 +59,7 @@ public final class RetainedSnapshots {
         final ViewSnapshot snapshot;
         long lastUseNanos;
         long idleTimeoutNanos = IDLE_TIMEOUT_NANOS;
+        long supersedeTimeoutNanos = Long.MAX_VALUE;
         boolean isNarrowed;
 
         RetainedSnapshot(SnapshotId id, ViewSnapshot snapshot, long lastUseNanos) {
@@ -154,6 +155,15 @@ public final class RetainedSnapshots {
         }
     }
 
+    /** As {@link #retainBetweenPages}. Once it is unused for {@code maxStalenessNanos}, it can serve only a comparison, and is superseded. */
+    public void retainCutBetweenPages(SnapshotId id, long maxStalenessNanos, boolean isRequired) {
+        retainBetweenPages(id, MAX_PAGING_TIMEOUT_NANOS, isRequired, () -> true);
+        RetainedSnapshot retained = snapshotsById.get(id);
+        if (retained != null) {
+            retained.supersedeTimeoutNanos = Math.max(maxStalenessNanos, IDLE_TIMEOUT_NANOS);
+        }
+    }
+
     /** A snapshot that a paging state names stays until its timeout, as the first to be evicted, because a driver may send that state again. */
     public void releaseOrSupersede(SnapshotId id) {
         boolean isNamed = moveTestsBySpeculativeId.remove(id) != null
@@ -215,8 +225,11 @@ public final class RetainedSnapshots {
 
     private void sweepSnapshots() {
         for (RetainedSnapshot retained : List.copyOf(snapshotsById.values())) {
-            if (runtime.getNowNanos() - retained.lastUseNanos >= retained.idleTimeoutNanos) {
+            long idleNanos = runtime.getNowNanos() - retained.lastUseNanos;
+            if (idleNanos >= retained.idleTimeoutNanos) {
                 releaseSnapshot(retained.id);
+            } else if (idleNanos >= retained.supersedeTimeoutNanos && !supersededIds.contains(retained.id)) {
+                releaseOrSupersede(retained.id);
             } else if (!retained.isNarrowed && retained.snapshot.pinsObsoleteMemory()) {
                 narrowSnapshot(retained);
             }

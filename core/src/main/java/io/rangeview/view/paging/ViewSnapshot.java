@@ -82,6 +82,10 @@ public final class ViewSnapshot {
         }
     }
 
+    public List<KeyRange> getKeyRanges() {
+        return keyRanges;
+    }
+
     public PageReader getReader() {
         return reader;
     }

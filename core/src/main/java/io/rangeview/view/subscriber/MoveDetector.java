@@ -9,6 +9,7 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
     /** A live frame has each move as the delete of the old key, directly followed by the row at its new key. */
     void recordLiveRows(IncomingFeed feed, List<RowMutation> rows) {
         long nowMicros = getNowMicros();
+        history.recordDeletes(rows, nowMicros);
         for (RowMutation row : rows) {
             if (row.baseKeyHash() == RowMutation.NO_HASH) {
                 continue;
@@ -31,6 +32,7 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
     void recordCatchUpRows(IncomingFeed feed, List<RowMutation> rows) {
         long nowMicros = getNowMicros();
         feed.setLastCatchUpMicros(nowMicros);
+        history.recordCatchUp(feed.getViewId(), nowMicros);
         for (RowMutation row : rows) {
             if (row.record() != null) {
                 history.recordUnknownMove(row.key(), nowMicros);

@@ -24,6 +24,7 @@ import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +37,6 @@ final class ViewCutOutageTest {
     private static final int ROW_COUNT = 96;
     private static final int DRIVER_COUNT = 64;
     private static final long RAISED_STALENESS_MILLIS = Duration.ofHours(1).toMillis();
-    private static final String CUT_WARNING = "may be missing or repeated";
     private static final List<Integer> ALL_IDS =
             IntStream.range(0, ROW_COUNT).boxed().toList();
 
@@ -56,28 +56,28 @@ final class ViewCutOutageTest {
     private Table view = ShipmentCluster.DRIVER_VIEW;
 
     @Test
-    void warnsIfNoReplicasAgreeUnderARaisedMaxStaleness() {
+    void refusesIfNoReplicasAgreeUnderARaisedMaxStaleness() {
         moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
         loseMajority(Duration.ofSeconds(3));
 
         for (Machine coordinator : listLiveMachines()) {
-            warnings.clear();
-            assertThat(readIds(coordinator, listAllDrivers())).isNotEmpty().isSubsetOf(ALL_IDS);
-            assertThat(warnings).anyMatch(warning -> warning.contains(CUT_WARNING));
+            assertThatThrownBy(() -> readIds(coordinator, listAllDrivers()))
+                    .rootCause()
+                    .hasMessageContaining("read one partition at a time");
         }
         assertSnapshotsAreReleased();
     }
 
-    /** A page keeps only its first few warnings, and each bucket can add one about its staleness. */
     @Test
-    void warningOfTheCutPrecedesThoseOfStaleRanges() {
+    void answersAReadThatEndsInItsFirstPartitionIfNoReplicasAgree() {
         moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
         loseMajority(Duration.ofSeconds(20));
 
-        readIds(otherMachine, listAllDrivers());
-
-        assertThat(warnings).anyMatch(warning -> warning.contains("may be stale"));
-        assertThat(warnings.getFirst()).contains(CUT_WARNING);
+        for (int driver : listSurvivingDrivers()) {
+            List<Integer> cutDrivers = new ArrayList<>(listAllDrivers());
+            Collections.swap(cutDrivers, 0, driver);
+            assertThat(readIds(otherMachine, cutDrivers, List.of(driver))).isNotEmpty();
+        }
     }
 
     @Test
@@ -87,19 +87,6 @@ final class ViewCutOutageTest {
 
         assertThatThrownBy(() -> readIds(otherMachine, listAllDrivers()))
                 .hasRootCauseInstanceOf(RequestException.class);
-    }
-
-    @Test
-    @ExpectedFailure(message = "[ids under a raised max_staleness]")
-    void returnsEachRowOnceIfNoReplicasAgreeUnderARaisedMaxStaleness() {
-        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
-        loseMajority(Duration.ofSeconds(3));
-
-        for (Machine coordinator : listLiveMachines()) {
-            assertThat(readIds(coordinator, listAllDrivers()))
-                    .as("ids under a raised max_staleness")
-                    .isEqualTo(ALL_IDS);
-        }
     }
 
     @Test

@@ -7,6 +7,8 @@ import io.rangeview.coordinator.ViewCut;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.node.Node;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.request.RowOperation;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of all partitions of a view on seven nodes, while its rows keep moving between them. */
 final class ViewCutTest {
@@ -118,6 +121,72 @@ final class ViewCutTest {
         cluster.waitUntilHealthy();
 
         assertThatThrownBy(() -> readCut(cut)).cause().hasMessageContaining("has expired");
+    }
+
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {1, 3})
+    void anotherCoordinatorContinuesInARetainedCutWithinMaxStaleness(int bucketCount) {
+        createView(bucketCount, false, 10);
+        startMoves();
+        RetainedCut retained = openCut().retainSnapshots();
+        cluster.runFor(Duration.ofSeconds(6));
+        isMoving = false;
+        ViewCut cut = findCut(retained);
+
+        cluster.waitFor(cut.resumeSnapshots());
+        assertThat(readCut(cut)).isEqualTo(ALL_IDS);
+
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThatThrownBy(() -> cluster.waitFor(cut.resumeSnapshots()))
+                .hasRootCauseMessage(RequestException.EXPIRED_PAGE_MESSAGE);
+        assertThat(readCut(cut)).as("rows for a comparison").isEqualTo(ALL_IDS);
+
+        cluster.runFor(Duration.ofSeconds(61));
+        assertThat(countOpenSnapshots()).isZero();
+        assertThat(cluster.getMachines()).allMatch(machine -> getRecordedBytes(machine) == 0);
+    }
+
+    @Test
+    void provesThatNoRowHasMovedAfterAnInsertButNotAfterAMove() {
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+
+        writeRow(ROW_COUNT, 1);
+        cluster.runFor(Duration.ofMinutes(2));
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isTrue();
+
+        writeRow(0, 1);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isFalse();
+    }
+
+    @Test
+    void aRestartedReplicaProvesNothingAboutEarlierMoves() {
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        writeRow(0, 1);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.getMachines().forEach(Machine::stop);
+        cluster.getMachines().forEach(Machine::start);
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isFalse();
+    }
+
+    private void writeRow(int id, int driver) {
+        cluster.waitFor(
+                cluster.startWrite(cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, driver, 10))));
+    }
+
+    private ViewCut findCut(RetainedCut retained) {
+        return cluster.waitFor(cluster.call(
+                cluster.getMachine(1),
+                node -> CompletableFuture.completedFuture(node.getDatabase()
+                        .findViewCut(createRead(node, false, false).request(), retained))));
     }
 
     private void createView(int bucketCount, boolean hasReferences, int rowManifestBytes) {

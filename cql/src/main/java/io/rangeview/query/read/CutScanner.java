@@ -1,16 +1,20 @@
 package io.rangeview.query.read;
 
+import io.rangeview.coordinator.ViewCut;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.read.ReferencingResult;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Runs the scan of several view partitions in one {@link ViewCut}, so that it finds a row that moves between them once.
@@ -31,13 +35,49 @@ record CutScanner(CompiledSelect select, PageAttempt attempt, List<KeyRange> ran
 
     /** Calls {@code scanner} again, with a new cut, if its cut cannot give the value or the expiry of a row. */
     <T> CompletableFuture<T> scanCut(Function<PageSnapshots, CompletableFuture<T>> scanner) {
-        return scanCut(scanner, 0);
+        return runInNewCut(cut -> scanner.apply(createSnapshots(cut)), _ -> false);
     }
 
-    private <T> CompletableFuture<T> scanCut(Function<PageSnapshots, CompletableFuture<T>> scanner, int conflictCount) {
+    /** As {@link #scanCut}. It closes the cut unless {@code retainsCut} accepts the result. */
+    <T> CompletableFuture<T> runInNewCut(Function<ViewCut, CompletableFuture<T>> reader, Predicate<T> retainsCut) {
+        return runInNewCut(reader, retainsCut, 0);
+    }
+
+    ViewCut findCut(RetainedCut cut) {
+        return attempt.execution().database().findViewCut(createRequest(), cut);
+    }
+
+    PageSnapshots createSnapshots(ViewCut cut) {
+        return new PageSnapshots(attempt.execution().database(), cut::read);
+    }
+
+    PartitionDigester createDigester() {
+        return new PartitionDigester(attempt.execution(), select.table, Objects.requireNonNull(select.baseTable));
+    }
+
+    private <T> CompletableFuture<T> runInNewCut(
+            Function<ViewCut, CompletableFuture<T>> reader, Predicate<T> retainsCut, int conflictCount) {
         attempt.checkDeadline();
+        return attempt.execution()
+                .database()
+                .openViewCut(createRequest(), ranges)
+                .thenCompose(cut -> CompletableFuture.completedFuture(cut)
+                        .thenCompose(reader)
+                        .exceptionallyCompose(failure ->
+                                CompletableFuture.failedFuture(PageRestartException.wrapSnapshotLoss(failure)))
+                        .whenComplete((result, failure) -> {
+                            if (failure != null || !retainsCut.test(result)) {
+                                cut.close();
+                            }
+                        }))
+                .exceptionallyCompose(failure -> isConflict(failure) && conflictCount < MAX_CONFLICT_COUNT
+                        ? runInNewCut(reader, retainsCut, conflictCount + 1)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private ReadRequest createRequest() {
         Execution execution = attempt.execution();
-        ReadRequest request = new ReadRequest(
+        return new ReadRequest(
                         select.table.id(),
                         execution.schemaVersion(),
                         ranges.getFirst(),
@@ -46,18 +86,6 @@ record CutScanner(CompiledSelect select, PageAttempt attempt, List<KeyRange> ran
                         1,
                         execution.options().isSerial())
                 .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
-        return execution
-                .database()
-                .openViewCut(request, ranges)
-                .thenCompose(
-                        cut -> CompletableFuture.completedFuture(new PageSnapshots(execution.database(), cut::read))
-                                .thenCompose(scanner)
-                                .exceptionallyCompose(failure ->
-                                        CompletableFuture.failedFuture(PageRestartException.wrapSnapshotLoss(failure)))
-                                .whenComplete((_, _) -> cut.close()))
-                .exceptionallyCompose(failure -> isConflict(failure) && conflictCount < MAX_CONFLICT_COUNT
-                        ? scanCut(scanner, conflictCount + 1)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     private boolean spansPartitions() {

@@ -14,7 +14,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
 import io.rangeview.table.read.ReferencingResult;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,7 +53,7 @@ final class MovingRowPager {
         this.start = state == null
                 ? new ScanPosition(0, ranges.getFirst())
                 : state.getPosition(ranges, select.order.isReversed());
-        this.startCursor = state == null ? null : state.cursor();
+        this.startCursor = state != null && state.cursor() instanceof PartitionCursor cursor ? cursor : null;
         this.mayFollowFullPage = mayFollowFullPage;
         this.scanner = scanner;
         this.attempt = attempt;
@@ -171,21 +170,14 @@ final class MovingRowPager {
     private List<KeyRange> listScannedRanges(ScanPosition from, ScanPosition to) {
         KeyRange unreadKeys = to.remainingKeys();
         KeyRange tokenKeys = RowKeys.getTokenKeyRange(select.table.id(), getToken(unreadKeys), getToken(unreadKeys));
-        List<KeyRange> scannedRanges = new ArrayList<>();
-        for (int index = from.rangeIndex(); index <= to.rangeIndex(); index++) {
-            KeyRange keys = index == from.rangeIndex() ? from.remainingKeys() : ranges.get(index);
-            if (index == to.rangeIndex()) {
-                keys = select.order.isReversed() ? keys.withStart(unreadKeys.end()) : keys.withEnd(unreadKeys.start());
-            }
-            scannedRanges.add(keys.intersect(tokenKeys));
-        }
-        scannedRanges.removeIf(KeyRange::isEmpty);
-
-        return scannedRanges;
+        return from.listKeysUpTo(to, ranges, select.order.isReversed()).stream()
+                .map(keys -> keys.intersect(tokenKeys))
+                .filter(keys -> !keys.isEmpty())
+                .toList();
     }
 
     private void releaseUnlessNamed(List<SnapshotId> ids, @Nullable ScannedPage page) {
-        PartitionCursor cursor = page == null ? null : page.cursor();
+        PartitionCursor cursor = page != null && page.cursor() instanceof PartitionCursor named ? named : null;
         database.releaseSnapshots(ids.stream()
                 .filter(id -> cursor == null || !cursor.snapshotIds().contains(id))
                 .toList());

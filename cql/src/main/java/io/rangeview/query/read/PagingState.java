@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * partition key (bytes), its row count (varint), key time unless 0 (8), CRC-32C of all before (4)
  * </pre>
  *
- * <p>Version 3 always has the key time, and a {@link PartitionCursor} after it.
+ * <p>Version 3 always has the key time, and a {@link PartitionCursor} after it. Version 4 has a {@link CutCursor} there.
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
  * one of the key ranges that the statement itself selects, snapshot ids are random, and a former view that it selects is authorized. It names its table by id, because a key means
@@ -39,10 +39,11 @@ record PagingState(
         byte[] resumeKey,
         PartitionProgress partition,
         long keyTimeMicros,
-        @Nullable PartitionCursor cursor) {
+        @Nullable PageCursor cursor) {
 
     private static final int VERSION = 2;
     private static final int CURSOR_VERSION = 3;
+    private static final int CUT_VERSION = 4;
     private static final int TABLE_ID_BYTES = Integer.BYTES;
 
     static PagingState createAt(
@@ -51,7 +52,7 @@ record PagingState(
             long returnedRowCount,
             PartitionProgress partition,
             long keyTimeMicros,
-            @Nullable PartitionCursor cursor) {
+            @Nullable PageCursor cursor) {
         KeyRange keys = position.remainingKeys();
         byte[] key = isReversed ? keys.end() : keys.start();
         byte[] resumeKey = Arrays.copyOfRange(key, TABLE_ID_BYTES, key.length);
@@ -92,7 +93,11 @@ record PagingState(
                     reader.readBytes(),
                     new PartitionProgress(reader.readBytes(), reader.readVarLong()),
                     reader.getRemaining() > Integer.BYTES ? reader.readLong() : 0,
-                    version == CURSOR_VERSION ? PartitionCursor.readFrom(reader) : null);
+                    switch (version) {
+                        case CURSOR_VERSION -> PartitionCursor.readFrom(reader);
+                        case CUT_VERSION -> CutCursor.readFrom(reader);
+                        default -> null;
+                    });
             int expectedChecksum = Checksums.computeCrc32c(bytes, 0, reader.getPosition());
             boolean isIntact = reader.readInt() == expectedChecksum && !reader.hasRemaining();
             if (!isIntact
@@ -160,7 +165,11 @@ record PagingState(
     }
 
     private int getVersion() {
-        return cursor == null ? VERSION : CURSOR_VERSION;
+        return switch (cursor) {
+            case null -> VERSION;
+            case PartitionCursor _ -> CURSOR_VERSION;
+            case CutCursor _ -> CUT_VERSION;
+        };
     }
 
     private static QueryException createError() {

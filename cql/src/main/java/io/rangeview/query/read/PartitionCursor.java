@@ -14,9 +14,10 @@ import java.util.List;
  * @param snapshotIds the snapshots of that page, one for each bucket
  * @param rowDigest the {@link PartitionDigester} sum of the partition's rows that all pages so far have scanned
  */
-record PartitionCursor(List<SnapshotId> snapshotIds, long rowDigest) {
+record PartitionCursor(List<SnapshotId> snapshotIds, long rowDigest) implements PageCursor {
 
-    void writeTo(ByteWriter writer) {
+    @Override
+    public void writeTo(ByteWriter writer) {
         writer.writeList(snapshotIds, SnapshotId::writeTo).writeLong(rowDigest);
     }
 
@@ -24,8 +25,8 @@ record PartitionCursor(List<SnapshotId> snapshotIds, long rowDigest) {
         return new PartitionCursor(reader.readList(SnapshotId::readFrom), reader.readLong());
     }
 
-    /** Returns whether a page of {@code table} can have produced this cursor. */
-    boolean isValidFor(Table table, RangeLayout layout) {
+    @Override
+    public boolean isValidFor(Table table, RangeLayout layout) {
         ViewDefinition view = table.view();
         return view != null
                 && snapshotIds.size() == view.bucketCount()

@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.coordinator.ViewCut;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -11,6 +12,8 @@ import io.rangeview.table.row.Hashes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Sums the hashes of the base primary keys of a view partition's rows, in one snapshot for each bucket. If a new snapshot has the
@@ -45,19 +48,11 @@ final class PartitionDigester {
 
     private CompletableFuture<PartitionCursor> addRange(
             PartitionCursor cursor, KeyRange keys, SnapshotRetention retention) {
-        ReadRequest request = new ReadRequest(
-                        view.id(),
-                        execution.schemaVersion(),
-                        keys,
-                        false,
-                        selectors,
-                        ROW_LIMIT,
-                        execution.options().isSerial())
-                .withSnapshots(retention, cursor.snapshotIds())
-                .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
-
+        ReadRequest request = createRequest(keys).withSnapshots(retention, cursor.snapshotIds());
         return execution.database().read(request).thenCompose(result -> {
-            PartitionCursor next = new PartitionCursor(result.snapshotIds(), cursor.rowDigest() + sumRowHashes(result));
+            PartitionCursor next = new PartitionCursor(
+                    result.snapshotIds(),
+                    cursor.rowDigest() + listRowHashes(result).sum());
             KeyRange remainingKeys = result.remainingKeys();
             return remainingKeys == null
                     ? CompletableFuture.completedFuture(next)
@@ -65,14 +60,36 @@ final class PartitionDigester {
         });
     }
 
-    private long sumRowHashes(ReadResult result) {
+    /** Passes the hash of each row of {@code ranges} in {@code cut} to {@code visitor}. See {@link UnorderedScan#scanRanges} for the result. */
+    CompletableFuture<Long> visitRowHashes(ViewCut cut, List<KeyRange> ranges, long maxRowCount, LongConsumer visitor) {
+        return new UnorderedScan(
+                        ranges,
+                        keys -> cut.read(createRequest(keys)),
+                        result -> listRowHashes(result).forEach(visitor),
+                        maxRowCount)
+                .scanRanges();
+    }
+
+    private ReadRequest createRequest(KeyRange keys) {
+        return new ReadRequest(
+                        view.id(),
+                        execution.schemaVersion(),
+                        keys,
+                        false,
+                        selectors,
+                        ROW_LIMIT,
+                        execution.options().isSerial())
+                .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
+    }
+
+    private LongStream listRowHashes(ReadResult result) {
         ByteReader reader = new ByteReader(result.rows());
-        long sum = 0;
+        long[] hashes = new long[result.rowCount()];
         for (int rowIndex = 0; rowIndex < result.rowCount(); rowIndex++) {
             int rowOffset = reader.getPosition();
             selectors.forEach(_ -> reader.skip(Math.max(0, reader.readInt())));
-            sum += Hashes.hashBytes(Arrays.copyOfRange(result.rows(), rowOffset, reader.getPosition()));
+            hashes[rowIndex] = Hashes.hashBytes(Arrays.copyOfRange(result.rows(), rowOffset, reader.getPosition()));
         }
-        return sum;
+        return Arrays.stream(hashes);
     }
 }

@@ -11,9 +11,9 @@ record ScannedPage(
         PageBuilder rows,
         @Nullable ScanPosition end,
         PartitionProgress partition,
-        @Nullable PartitionCursor cursor) {
+        @Nullable PageCursor cursor) {
 
-    ScannedPage withCursor(PartitionCursor newCursor) {
+    ScannedPage withCursor(PageCursor newCursor) {
         return new ScannedPage(rows, end, partition, newCursor);
     }
 }

@@ -124,7 +124,17 @@ record StoredTableReader(CompiledSelect select) {
                 snapshots -> scanner.scanPage(snapshots, null);
         CutScanner cutScanner = new CutScanner(select, attempt, ranges);
         boolean usesCut = state == null && cutScanner.isRequired();
-        if ((isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()) {
+        boolean pagesInCut = select.restrictions.keys().hasPartitionKey() && !select.isDistinct && !isReversed;
+        if (usesCut && pagesInCut && isPaged) {
+            scannedPage =
+                    new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner).readFirstPage();
+        } else if (start != null
+                && state != null
+                && state.cursor() instanceof CutCursor cursor
+                && pagesInCut
+                && cutScanner.isRequired()) {
+            scannedPage = new CutPager(cutScanner, start, rangeScanner).readLaterPage(cursor);
+        } else if ((isPaged || state != null) && select.hasMutableClustering && !ranges.isEmpty()) {
             MovingRowPager pager =
                     new MovingRowPager(select, attempt, ranges, state, pageRowLimit < remainingRowCount, rangeScanner);
             scannedPage = usesCut ? readFirstPage(() -> cutScanner.scanCut(rangeScanner), pager) : pager.readPage();
@@ -142,7 +152,7 @@ record StoredTableReader(CompiledSelect select) {
     }
 
     /**
-     * A later page cannot continue in a cut, so {@code pager} reads the first of several pages again. A result of one page always comes from a cut, also if
+     * A later page of a scan does not continue in a cut, so {@code pager} reads the first of several pages again. A result of one page always comes from a cut, also if
      * it is {@code pager} that finds no further rows.
      */
     private static CompletableFuture<ScannedPage> readFirstPage(

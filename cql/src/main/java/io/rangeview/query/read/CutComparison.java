@@ -1,0 +1,125 @@
+package io.rangeview.query.read;
+
+import io.rangeview.coordinator.ViewCut;
+import io.rangeview.request.RequestException;
+import io.rangeview.schema.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Proves that a paged read can change from one cut to a newer one: no row is before the page boundary in one of them, and after it in the other. It
+ * uses the first of these proofs that holds, and otherwise fails with {@code EXPIRED_PAGE}.
+ *
+ * <ol>
+ *   <li>No key of the selected partitions has been deleted in between. That reads no rows.
+ *   <li>The earlier keys have the cursor's digest in the new cut.
+ *   <li>The previous cut is still retained. The rows that have entered the earlier keys were not among its later ones.
+ * </ol>
+ *
+ * The rows that have left the earlier keys, in this or a former change of the cut, must not be among the later ones of the new cut.
+ */
+final class CutComparison {
+    /** Bounds the memory of the third proof. */
+    static final int MAX_EARLIER_ROW_COUNT = 250_000;
+
+    /** Bounds the size of a paging state. */
+    static final int MAX_DEPARTED_ROW_COUNT = 2048;
+
+    /** Bounds the duration of each search among the later keys. */
+    private static final int MAX_LATER_ROW_COUNT = 1_000_000;
+
+    private static final int BYTES_PER_HASH = 3 * Long.BYTES;
+
+    private final CutCursor cursor;
+    private final ViewCut previousCut;
+    private final ViewCut newCut;
+    private final PartitionDigester digester;
+    private final boolean hasDigest;
+    private final List<KeyRange> earlierRanges;
+    private final List<KeyRange> laterRanges;
+    private final ScanMemory memory;
+
+    /** The earlier rows of the new cut, and then only those that the previous cut lacks there. */
+    private final LongHashSet arrivedRowHashes = new LongHashSet();
+
+    private final LongHashSet departedRowHashes = new LongHashSet();
+    private long rowDigest;
+
+    /** The components of the {@link CutCursor} in the new cut. */
+    record Result(long rowDigest, List<Long> departedRowHashes) {}
+
+    CutComparison(CutScanner cuts, ScanPosition boundary, CutCursor cursor, ViewCut previousCut, ViewCut newCut) {
+        List<KeyRange> ranges = cuts.ranges();
+        this.cursor = cursor;
+        this.previousCut = previousCut;
+        this.newCut = newCut;
+        this.digester = cuts.createDigester();
+        this.hasDigest = !cuts.select().limitsPartitions();
+        this.earlierRanges = new ScanPosition(0, ranges.getFirst()).listKeysUpTo(boundary, ranges, false);
+        this.laterRanges = new ArrayList<>(ranges.subList(boundary.rangeIndex(), ranges.size()));
+        this.memory = new ScanMemory(cuts.attempt().execution().resultMemory());
+        laterRanges.set(0, boundary.remainingKeys());
+        departedRowHashes.addAll(cursor.departedRowHashes());
+    }
+
+    CompletableFuture<Result> compareCuts() {
+        return newCut.hasAllKeysOf(cursor.cut())
+                .thenCompose(hasAllKeys -> {
+                    rowDigest = hasAllKeys ? cursor.rowDigest() : 0;
+                    return hasAllKeys ? CompletableFuture.completedFuture(null) : compareEarlierRows();
+                })
+                .thenCompose(_ -> checkLaterRows(newCut, departedRowHashes))
+                .thenApply(_ -> new Result(rowDigest, List.copyOf(departedRowHashes)))
+                .whenComplete((_, _) -> memory.releaseBytes());
+    }
+
+    private CompletableFuture<Void> compareEarlierRows() {
+        long maxRowCount = hasDigest ? Long.MAX_VALUE : MAX_EARLIER_ROW_COUNT;
+        return digester.visitRowHashes(newCut, earlierRanges, maxRowCount, hash -> rowDigest += hash)
+                .thenCompose(rowCount -> {
+                    if (hasDigest && rowDigest == cursor.rowDigest()) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    requireProof(rowCount <= MAX_EARLIER_ROW_COUNT);
+                    memory.addFilterBytes(rowCount * BYTES_PER_HASH);
+                    return visitEarlierRows(newCut, arrivedRowHashes::add).thenCompose(_ -> compareWithPreviousCut());
+                });
+    }
+
+    private CompletableFuture<Void> compareWithPreviousCut() {
+        return visitEarlierRows(previousCut, this::addPreviousRow)
+                .thenCompose(_ -> checkLaterRows(previousCut, arrivedRowHashes))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        CutPager.isCutUnusable(failure) ? RequestException.createExpiredPage() : failure));
+    }
+
+    private CompletableFuture<Long> visitEarlierRows(ViewCut cut, LongConsumer visitor) {
+        return digester.visitRowHashes(cut, earlierRanges, Long.MAX_VALUE, visitor);
+    }
+
+    private void addPreviousRow(long hash) {
+        if (!arrivedRowHashes.remove(hash)) {
+            departedRowHashes.add(hash);
+            requireProof(departedRowHashes.size() <= MAX_DEPARTED_ROW_COUNT);
+        }
+    }
+
+    /** Requires that {@code cut} has none of {@code rowHashes} after the boundary. */
+    private CompletableFuture<Void> checkLaterRows(ViewCut cut, LongHashSet rowHashes) {
+        return digester.visitRowHashes(
+                        cut,
+                        rowHashes.isEmpty() ? List.of() : laterRanges,
+                        MAX_LATER_ROW_COUNT,
+                        hash -> requireProof(!rowHashes.contains(hash)))
+                .thenAccept(rowCount -> requireProof(rowCount <= MAX_LATER_ROW_COUNT));
+    }
+
+    private static void requireProof(boolean isProven) {
+        if (!isProven) {
+            throw RequestException.createExpiredPage();
+        }
+    }
+}

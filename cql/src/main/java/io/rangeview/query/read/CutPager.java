@@ -1,0 +1,97 @@
+package io.rangeview.query.read;
+
+import io.rangeview.coordinator.ViewCut;
+import io.rangeview.query.plan.Failures;
+import io.rangeview.query.read.PageRestartException.UnusablePreviousSnapshot;
+import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.table.read.ReferencingResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Makes one attempt to read a page of an {@code IN} on a view's partition key, so that all pages return each row that stays in the selected keys
+ * once.
+ *
+ * <p>Each page continues in the cut of the previous one. Once that is older than {@code max_staleness} or lost, the page takes a new cut, which
+ * must pass a {@link CutComparison}. See journal/bugs/paging/row-moving-between-partitions.md.
+ */
+record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
+
+    CompletableFuture<ScannedPage> readFirstPage() {
+        return scanNewCut(cut -> scanPage(cut, 0, List.of(), cut::retainSnapshots));
+    }
+
+    CompletableFuture<ScannedPage> readLaterPage(CutCursor cursor) {
+        ViewCut previousCut = cuts.findCut(cursor.cut());
+        return cuts.attempt().verifiesEarlierRows()
+                ? replaceCut(previousCut, cursor)
+                : continueCut(previousCut, cursor);
+    }
+
+    /** The cut outlasts a failed page, which the client may repeat. */
+    private CompletableFuture<ScannedPage> continueCut(ViewCut cut, CutCursor cursor) {
+        return cut.resumeSnapshots()
+                .thenCompose(_ -> scanPage(cut, cursor.rowDigest(), cursor.departedRowHashes(), cursor::cut))
+                .whenComplete((page, failure) -> {
+                    if (failure == null && page.end() == null) {
+                        cut.close();
+                    }
+                })
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        isCutUnusable(failure)
+                                ? new PageRestartException(new UnusablePreviousSnapshot(), Failures.getCause(failure))
+                                : failure));
+    }
+
+    private CompletableFuture<ScannedPage> replaceCut(ViewCut previousCut, CutCursor cursor) {
+        return scanNewCut(cut -> new CutComparison(cuts, start, cursor, previousCut, cut)
+                        .compareCuts()
+                        .thenCompose(result ->
+                                scanPage(cut, result.rowDigest(), result.departedRowHashes(), cut::retainSnapshots)))
+                .thenApply(page -> {
+                    previousCut.close();
+                    return page;
+                });
+    }
+
+    private CompletableFuture<ScannedPage> scanNewCut(Function<ViewCut, CompletableFuture<ScannedPage>> reader) {
+        return cuts.runInNewCut(reader, page -> page.end() != null);
+    }
+
+    /** Returns whether {@code failure} is specific to the cut of an earlier page, so that a new one can succeed. */
+    static boolean isCutUnusable(Throwable failure) {
+        return Failures.getCause(failure) instanceof PageRestartException
+                || Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
+                || Failures.hasKind(failure, RequestException.Kind.UNAVAILABLE)
+                || Failures.hasKind(failure, RequestException.Kind.TIMEOUT)
+                || Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY)
+                || ReferencingResult.isKeyChangeFailure(Failures.getCause(failure));
+    }
+
+    private CompletableFuture<ScannedPage> scanPage(
+            ViewCut cut, long earlierDigest, List<Long> departedRowHashes, Supplier<RetainedCut> retainer) {
+        return scanner.apply(cuts.createSnapshots(cut)).thenCompose(page -> {
+            ScanPosition end = page.end();
+            if (end == null) {
+                return CompletableFuture.completedFuture(page);
+            }
+            // PER PARTITION LIMIT skips any number of rows, so its pages have no digest.
+            List<KeyRange> scannedRanges =
+                    cuts.select().limitsPartitions() ? List.of() : start.listKeysUpTo(end, cuts.ranges(), false);
+            AtomicLong digest = new AtomicLong(earlierDigest);
+            return cuts.createDigester()
+                    .visitRowHashes(cut, scannedRanges, Long.MAX_VALUE, digest::addAndGet)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            page.rows().releaseMemory();
+                        }
+                    })
+                    .thenApply(_ -> page.withCursor(new CutCursor(retainer.get(), digest.get(), departedRowHashes)));
+        });
+    }
+}

@@ -1,0 +1,126 @@
+package io.rangeview.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.query.api.QueryResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Paged reads of depot 1, with the rows 1 to 4, and of depot 2, with the rows 5 to 8. */
+final class CutPagingTest {
+    private static final String QUERY = "SELECT id FROM by_depot WHERE depot IN (1, 2)";
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(9);
+    private static final List<Object> ALL_IDS = List.of(1, 2, 3, 4, 5, 6, 7, 8);
+
+    private final QueryFixture fixture = new QueryFixture(
+            "CREATE TABLE loads (id int PRIMARY KEY, depot int, arrival int)",
+            "CREATE MATERIALIZED VIEW by_depot AS SELECT * FROM loads WHERE depot IS NOT NULL PRIMARY KEY (depot, id)",
+            "CREATE MATERIALIZED VIEW by_arrival AS SELECT * FROM loads WHERE depot IS NOT NULL AND arrival IS NOT NULL PRIMARY KEY (depot, arrival, id)");
+    private final List<Object> ids = new ArrayList<>();
+    private String query = QUERY;
+    private byte[] pagingState;
+
+    @BeforeEach
+    void insertRows() {
+        IntStream.rangeClosed(1, 8).forEach(id -> moveRow(id, id <= 4 ? 1 : 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                QUERY,
+                QUERY + " PER PARTITION LIMIT 7",
+                QUERY + " AND arrival >= 0 ALLOW FILTERING",
+                QUERY + " GROUP BY depot, id",
+                "SELECT id FROM by_arrival WHERE depot IN (1, 2)",
+                "SELECT id FROM by_arrival WHERE depot IN (1, 2) AND arrival IN (0, 1)"
+            })
+    void returnsEachRowOnceWhileRowsCrossEachPageBoundary(String statement) {
+        query = statement;
+        do {
+            readPage(1);
+            IntStream.rangeClosed(1, 8).forEach(id -> moveRow(id, 1 + (id + ids.size()) % 2));
+        } while (pagingState != null);
+
+        assertThat(ids).containsExactlyInAnyOrderElementsOf(ALL_IDS);
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @ParameterizedTest(name = "row {0} to depot {1}, lost snapshots: {2}")
+    @CsvSource({"1, 2, false", "0, 1, false", "1, 2, true", "0, 1, true"})
+    void mustStartAgainIfARowHasCrossedAndTheCutHasExpired(int id, int depot, boolean losesSnapshots) {
+        moveRow(0, 2);
+        readPage(4);
+        moveRow(id, depot);
+        expireCut(losesSnapshots);
+
+        assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+    }
+
+    @Test
+    void continuesInANewCutAfterWritesThatCrossNoBoundary() {
+        readPage(2);
+        moveRow(0, 1);
+        moveRow(1, 3);
+        moveRow(3, 2);
+        moveRow(8, 3);
+        expireCut(false);
+        readPage(2);
+        expireCut(true);
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 4, 3, 5, 6, 7);
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @Test
+    void doesNotRepeatARowThatHasLeftTheSelectedPartitionsAndReturned() {
+        readPage(2);
+        moveRow(1, 3);
+        expireCut(false);
+        readPage(1);
+        moveRow(1, 2);
+        expireCut(false);
+
+        assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+    }
+
+    @Test
+    void answersARepeatedRequestForAnEarlierPage() {
+        readPage(2);
+        byte[] firstState = pagingState;
+        readPage(100);
+        pagingState = firstState;
+        ids.clear();
+
+        readPage(100);
+
+        assertThat(ids).containsExactly(3, 4, 5, 6, 7, 8);
+    }
+
+    private void expireCut(boolean losesSnapshots) {
+        if (losesSnapshots) {
+            fixture.database.loseSnapshots();
+        } else {
+            fixture.database.advanceTime(LONG_PAUSE);
+        }
+    }
+
+    private void moveRow(int id, int depot) {
+        fixture.executeQuery("UPDATE loads SET depot = %d, arrival = %d WHERE id = %d".formatted(depot, id % 2, id));
+    }
+
+    private void readPage(int pageSize) {
+        QueryResult.Rows page = fixture.selectPage(query, pageSize, pagingState);
+        QueryFixture.decodeRows(page).forEach(row -> ids.add(row.getFirst()));
+        pagingState = page.pagingState();
+    }
+}
