@@ -112,8 +112,11 @@ record RestorePhases(Driver driver) {
         return driver.steps()
                 .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
                 .thenCompose(_ -> driver.steps()
-                        .repeatStep(() ->
-                                driver.steps().awaitDelay(BUILD_POLL_NANOS).thenApply(_ -> isBuilding(plan))));
+                        .repeatStep(() -> driver.steps()
+                                .awaitDelay(BUILD_POLL_NANOS)
+                                .thenApply(_ -> isBuilding(plan)
+                                        || plan.hasStalenessDecrease(
+                                                driver.getMetadata().schema()))));
     }
 
     private boolean isBuilding(RestorePlan plan) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,13 @@ public final class RestorePlan {
             }
         }
         return views;
+    }
+
+    /** Returns whether an isolated node may still serve a dropped view under a restored name, with a higher {@code max_staleness}. */
+    boolean hasStalenessDecrease(Schema schema) {
+        return Stream.concat(sourceTables.stream().map(this::renameTable), listRestoredViews(schema).stream())
+                .map(Table::getQualifiedName)
+                .anyMatch(schema.getStalenessDecreases()::containsKey);
     }
 
     private Table renameTable(Table table) {

@@ -126,10 +126,9 @@ final class SchemaChanger {
         return dropVersion > 0 ? awaitSchema(dropVersion) : CompletableFuture.completedFuture(null);
     }
 
-    /** Waits for the views that are new or have another bound, and for the columns whose index lookups may lag less after this change. */
+    /** Waits for the names that are new or have another bound, which a dropped view may have had, and for the columns whose index lookups may lag less after this change. */
     private CompletableFuture<Void> awaitChangedViews(Schema oldSchema, Schema newSchema) {
         Stream<String> viewNames = newSchema.listNamedTables().stream()
-                .filter(Table::isView)
                 .filter(table -> {
                     Table oldTable = oldSchema.findTable(table.keyspace(), table.name());
                     return oldTable == null

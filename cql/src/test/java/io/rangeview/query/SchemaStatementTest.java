@@ -36,6 +36,16 @@ class SchemaStatementTest {
     }
 
     @Test
+    void repeatedCreationOfATableWithTheNameOfADroppedViewWaitsForAllNodes() {
+        fixture.executeQuery("DROP MATERIALIZED VIEW by_reader");
+        fixture.executeQuery("CREATE TABLE IF NOT EXISTS by_reader (id int PRIMARY KEY)");
+
+        fixture.executeQuery("CREATE TABLE IF NOT EXISTS by_reader (id int PRIMARY KEY)");
+
+        assertThat(fixture.database.awaitedViewNames).containsExactly("library.by_reader");
+    }
+
+    @Test
     void reportsChangeOnlyIfTheSchemaChanged() {
         assertThat(fixture.executeQuery("DROP MATERIALIZED VIEW IF EXISTS by_reader"))
                 .isEqualTo(new QueryResult.SchemaChange(

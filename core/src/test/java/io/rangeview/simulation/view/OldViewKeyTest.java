@@ -126,6 +126,13 @@ final class OldViewKeyTest {
     }
 
     @Test
+    void tableWithTheNameOfADroppedViewWaitsForAnIsolatedNode() {
+        Table table = Shipments.TABLE.withName(DRIVER_VIEW.keyspace(), DRIVER_VIEW.name());
+
+        assertThatThrownBy(() -> replaceViewWithoutReader(table)).hasMessageContaining("former max_staleness of 8 s");
+    }
+
+    @Test
     void recreationWithTheSameBoundWaitsForNoNode() {
         assertThat(recreateViewWithoutReader(8000)).isTrue();
     }
@@ -165,16 +172,20 @@ final class OldViewKeyTest {
     }
 
     private boolean recreateViewWithoutReader(long maxStalenessMillis) {
+        return replaceViewWithoutReader(
+                DRIVER_VIEW.withView(DRIVER_VIEW.view().withMaxStalenessMillis(maxStalenessMillis)));
+    }
+
+    private boolean replaceViewWithoutReader(Table successor) {
         cluster.getCluster().getNetwork().isolate(reader.getAddress());
         cluster.runFor(Duration.ofSeconds(2));
         cluster.waitFor(cluster.call(
                 writer,
                 node -> node.getDatabase().changeSchema(schema -> schema.withTables(List.of(Shipments.TABLE)))));
-        Table view = DRIVER_VIEW.withView(DRIVER_VIEW.view().withMaxStalenessMillis(maxStalenessMillis));
         return cluster.waitFor(cluster.call(
                 writer,
                 node -> node.getDatabase()
-                        .changeSchema(schema -> schema.withTable(view.withId(schema.nextTableId())))));
+                        .changeSchema(schema -> schema.withTable(successor.withId(schema.nextTableId())))));
     }
 
     private void moveRows() {

@@ -126,7 +126,9 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     }
 
     private Stream<String> listAwaitedDecreaseKeys(Schema schema, Table table) {
-        if (statement instanceof AlterView || statement instanceof CreateView) {
+        boolean replacesView = statement instanceof CreateTable
+                && schema.getStalenessDecreases().containsKey(table.getQualifiedName());
+        if (statement instanceof AlterView || statement instanceof CreateView || replacesView) {
             return Stream.of(table.getQualifiedName());
         }
         Stream<String> columnNames = switch (statement) {
