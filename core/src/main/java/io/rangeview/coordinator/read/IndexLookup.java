@@ -130,6 +130,16 @@ public final class IndexLookup {
                     }
                     // The result has only overflow entries. The keys of half of them leave room for the term's own.
                     NavigableSet<byte[]> prefixes = candidates.keyPrefixes();
+                    if (prefixes.isEmpty()) {
+                        // A rebuild has hidden them all, and they have exhausted the replica's scan limit.
+                        KeyRange hiddenKeys = entryKeys.getFirst().contains(remainingEntries.start())
+                                ? baseKeys.withEnd(IndexKeys.decodeBound(baseTable.id(), remainingEntries.start()))
+                                : baseKeys;
+                        KeyRange firstTokens = baseKeys.intersect(bisectTokens(hiddenKeys));
+                        return RowKeys.getToken(hiddenKeys.start()) == getLastToken(hiddenKeys)
+                                ? CompletableFuture.completedFuture(selectAllRows(firstTokens, result.warnings()))
+                                : readEntries(index, termHash, firstTokens, entryLimit);
+                    }
                     KeyRange firstHalf = baseKeys.withEnd(prefixes.stream()
                             .skip(prefixes.size() / 2)
                             .findFirst()
@@ -138,6 +148,25 @@ public final class IndexLookup {
                             ? CompletableFuture.completedFuture(candidates.truncateAt(baseKeys.start()))
                             : readEntries(index, termHash, firstHalf, entryLimit);
                 });
+    }
+
+    /** Returns the keys of the first half of the tokens of {@code keys}. */
+    private KeyRange bisectTokens(KeyRange keys) {
+        long firstToken = RowKeys.getToken(keys.start());
+        return RowKeys.getTokenKeyRange(
+                baseTable.id(), firstToken, firstToken + ((getLastToken(keys) - firstToken) >>> 1));
+    }
+
+    /** The end of a table counts as the lowest token, so the subtraction wraps around. */
+    private static long getLastToken(KeyRange keys) {
+        return RowKeys.getToken(keys.end()) - (keys.end().length > RowKeys.TOKEN_PREFIX_BYTES ? 0 : 1);
+    }
+
+    /** Makes candidates of all {@code keys}, which have one token. */
+    private static IndexCandidates selectAllRows(KeyRange keys, List<String> warnings) {
+        NavigableSet<byte[]> prefixes = new TreeSet<>(Arrays::compareUnsigned);
+        prefixes.add(Arrays.copyOf(keys.start(), RowKeys.TOKEN_PREFIX_BYTES));
+        return new IndexCandidates(prefixes, keys.end(), warnings);
     }
 
     private NavigableSet<byte[]> decodePrefixes(ReadResult result, Column column) {
