@@ -65,6 +65,16 @@ class ViewRenameTest {
     }
 
     @Test
+    void pagedReadEndsInItsViewIfThatIsRenamedAfterTheSwap() {
+        byte[] state = fixture.selectPage(QUERY, 1, null).pagingState();
+
+        fixture.executeQuery(SWAP);
+        fixture.executeQuery("ALTER MATERIALIZED VIEW next_by_v RENAME TO old_by_v");
+
+        assertThat(decodeRows(fixture.selectPage(QUERY, 5, state))).containsExactly(createRow(2), createRow(3));
+    }
+
+    @Test
     void pagedReadMustRestartIfTheSwapChangesItsColumns() {
         byte[] state = fixture.selectPage("SELECT * FROM by_v", 1, null).pagingState();
 

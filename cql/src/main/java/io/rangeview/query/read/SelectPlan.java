@@ -78,7 +78,7 @@ public final class SelectPlan implements Plan {
     }
 
     /**
-     * Returns, by view id, the readers of the views that had the statement's view's name until their last rename. A position means nothing
+     * Returns, by view id, the readers of the views that had the statement's view's name. A position means nothing
      * in another view, so a paged read ends in the view where it began. Its client may decode rows by the current result columns.
      */
     private static Map<Integer, FormerView> planFormerViews(
@@ -88,7 +88,7 @@ public final class SelectPlan implements Plan {
         }
         Map<Integer, FormerView> readers = new HashMap<>();
         for (Table view : schema.getViewsOf(select.baseTable.id())) {
-            if (select.table.name().equals(Objects.requireNonNull(view.view()).formerName())) {
+            if (mayHaveHadName(view, select.table)) {
                 try {
                     CompiledSelect formerSelect = new CompiledSelect(
                             statement, schema, view.withName(view.keyspace(), select.table.name()), true);
@@ -101,5 +101,15 @@ public final class SelectPlan implements Plan {
             }
         }
         return Map.copyOf(readers);
+    }
+
+    /** A view that is renamed after its swap with {@code namedView} has the same former name as that. */
+    private static boolean mayHaveHadName(Table view, Table namedView) {
+        String formerName = Objects.requireNonNull(view.view()).formerName();
+        return formerName != null
+                && view.id() != namedView.id()
+                && (formerName.equals(namedView.name())
+                        || formerName.equals(
+                                Objects.requireNonNull(namedView.view()).formerName()));
     }
 }
