@@ -177,6 +177,9 @@ final class PeerCopyHost {
 
     private @Nullable ChunkSource createSource(ByteReader content) {
         PeerCopyRequest request = ProtobufMessage.readMessage(content, PeerCopyRequest.class);
+        if (request instanceof PeerCopyRequest.RelayedRebuild relayed) {
+            return new DriftNotificationRelay(endpoint, relayed);
+        }
         if (request.id().range() >= environment.getMetadata().ranges().size() || !environment.isHeld(request.id())) {
             return null;
         }

@@ -26,4 +26,8 @@ sealed interface PeerCopyRequest extends ProtobufMessage {
     /** The request of a {@link DriftNotification}. {@code differingSegments} is indexed by base range. */
     @OneofField(3)
     record Rebuild(ViewRangeId id, BitSet differingSegments) implements PeerCopyRequest {}
+
+    /** Asks any node to send a {@link Rebuild} to {@code peerId}. It needs feature version 7. */
+    @OneofField(4)
+    record RelayedRebuild(ViewRangeId id, BitSet differingSegments, long peerId) implements PeerCopyRequest {}
 }
