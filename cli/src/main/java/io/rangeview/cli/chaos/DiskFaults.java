@@ -270,10 +270,7 @@ final class DiskFaults {
         Path baseDirectory = dataDirectory.resolve("base");
         List<Path> baseFiles = new ArrayList<>(DataFiles.listEntries(baseDirectory, ".*\\." + extension));
         for (Path rangeStore : RangeDirectories.listEntries(baseDirectory.resolve(RangeDirectories.DIRECTORY))) {
-            // A damaged copy is discarded, and replaces no store.
-            if (!RangeDirectories.isCopy(rangeStore)) {
-                baseFiles.addAll(DataFiles.listEntries(rangeStore, ".*\\." + extension));
-            }
+            baseFiles.addAll(DataFiles.listEntries(rangeStore, ".*\\." + extension));
         }
         return baseFiles;
     }
@@ -288,13 +285,23 @@ final class DiskFaults {
     }
 
     private void restartAfterDamage(String action, List<Path> files) throws IOException, InterruptedException {
-        if (files.isEmpty()) {
+        if (files.stream().allMatch(this::isInRangeCopy)) {
+            // The node must discard a damaged copy. One that it installed would cost a store, which fails the round.
             untrustedNodeId = OptionalLong.empty();
+        }
+        if (files.isEmpty()) {
             restartVictim("SKIPPED: there is no such file yet");
         } else {
             restartVictim(
                     action + " " + files.stream().map(dataDirectory::relativize).toList());
         }
+    }
+
+    private boolean isInRangeCopy(Path file) {
+        Path rangesDirectory = dataDirectory.resolve("base").resolve(RangeDirectories.DIRECTORY);
+        return file.startsWith(rangesDirectory)
+                && RangeDirectories.isCopy(
+                        rangesDirectory.resolve(rangesDirectory.relativize(file).getName(0)));
     }
 
     private void restartVictim(String event) throws IOException, InterruptedException {

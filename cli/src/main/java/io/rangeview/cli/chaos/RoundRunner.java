@@ -141,9 +141,7 @@ final class RoundRunner {
             boolean isStoreReplaced = !DataFiles.listEntries(
                             context.victim().getDataDirectory(), "set-aside-(base|view)-\\d+")
                     .isEmpty();
-            // This file replaces the damage mark if the node has removed only the damaged table files.
-            isStoreReplaced |=
-                    Files.deleteIfExists(context.victim().getDataDirectory().resolve("view/salvaged"));
+            isStoreReplaced |= deleteSalvageMark(context.victim());
             boolean isStoreFault =
                     fault == Fault.CORRUPT_SST || fault == Fault.CORRUPT_BLOB || fault == Fault.DELETE_SST;
             boolean mustKeepIdentity = isStoreFault && !hasCauseForNewIdentity();
@@ -154,6 +152,10 @@ final class RoundRunner {
                             + isStoreReplaced);
         }
         for (LocalNode node : cluster.getNodes()) {
+            if (deleteSalvageMark(node)) {
+                timeline.checkPromise(
+                        Promise.RECOVERY, false, "node" + node.number() + " removed intact files of its view store");
+            }
             for (Path directory : DataFiles.listEntries(node.getDataDirectory(), "set-aside-.*")) {
                 String reason = Files.readString(
                         DataFiles.listEntries(directory, "untrusted|damaged").getFirst());
@@ -166,6 +168,11 @@ final class RoundRunner {
                 Directories.deleteRecursively(directory);
             }
         }
+    }
+
+    /** Returns whether the file existed that replaces the damage mark once a node has removed the damaged table files of its view store. */
+    private static boolean deleteSalvageMark(LocalNode node) throws IOException {
+        return Files.deleteIfExists(node.getDataDirectory().resolve("view/salvaged"));
     }
 
     /** Returns whether the victim set its data aside because its base store could not be salvaged, or it was removed while down. */
