@@ -37,6 +37,7 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,12 +104,7 @@ final class OutdatedMetadataRecoveryTest {
     void survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
-        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), true)));
-        cluster.runFor(Duration.ofSeconds(2));
-        outdatedSurvivor.getProcess().kill();
-        cluster.runFor(Duration.ofSeconds(5));
-        submitCommand(cluster, new MetadataCommand.DropRole("former"));
-        cluster.runFor(Duration.ofSeconds(2));
+        dropRoleUnseenBy(outdatedSurvivor);
         assertThat(otherSurvivor.getMetadata().roles()).isEmpty();
 
         Throwable failure = catchThrowable(() -> recoverMetadata(outdatedSurvivor, otherSurvivor));
@@ -117,6 +113,28 @@ final class OutdatedMetadataRecoveryTest {
                 .as("roles of the other survivor")
                 .isEmpty();
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[dropped role on the recovered node]")
+    void recoveryBesideARunningSurvivorRestoresNoDroppedRole() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        dropRoleUnseenBy(outdatedSurvivor);
+
+        var _ = catchThrowable(() -> recoverMetadata(outdatedSurvivor, cluster.getMachine(1)));
+
+        assertThat(outdatedSurvivor.isRunning() ? outdatedSurvivor.getMetadata().findRole("former") : null)
+                .as("dropped role on the recovered node")
+                .isNull();
+    }
+
+    private void dropRoleUnseenBy(Machine outdatedSurvivor) {
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), true)));
+        cluster.runFor(Duration.ofSeconds(2));
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        submitCommand(cluster, new MetadataCommand.DropRole("former"));
+        cluster.runFor(Duration.ofSeconds(2));
     }
 
     @Test
