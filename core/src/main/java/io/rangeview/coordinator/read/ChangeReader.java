@@ -32,6 +32,10 @@ public record ChangeReader(ReadThrottle readThrottle, Counters counters, IntSupp
             callback.accept(Reply.createUnavailable(replica.describeDamage()));
             return;
         }
+        if (replica.hasLostLeader()) {
+            callback.accept(createUnconfirmedReply());
+            return;
+        }
         replica.requestReadIndex(readIndex -> replica.awaitApplied(readIndex, isApplied -> {
             if (readIndex < 0 || !isApplied) {
                 callback.accept(createUnconfirmedReply());

@@ -8,6 +8,7 @@ import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.transaction.PartId;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Store;
@@ -58,6 +59,9 @@ public final class BaseReplica {
     private static final int MAX_BATCH_ENTRIES = 256;
     private static final int CHAIN_HISTORY_LENGTH = 512;
 
+    /** Longer than an election. A replica without a leader for so long may be behind a broken link, and leaves reads to the others. */
+    private static final long MAX_LEADER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final ReplicaEnvironment environment;
     private final Store store;
     private final RangeMember member;
@@ -93,6 +97,7 @@ public final class BaseReplica {
 
     private long lastIntentChangeIndex;
     private long requestedIndex;
+    private long lastLeaderNanos;
     private boolean isClosed;
 
     /** The end of the change log, and the index from which a restart needs it. */
@@ -115,6 +120,7 @@ public final class BaseReplica {
         this.deletedSpans = new DeletedSpans(state.getKeyspace());
         this.pendingDeletes = new PendingDeleteTracker(state);
         this.position = state.getPosition();
+        this.lastLeaderNanos = environment.runtime().getNowNanos();
         this.openingIndex = position.index();
         this.appliedSeconds = new AppliedSeconds(openingIndex, state.getLeaderTimeMicros());
         this.changeLogReads = new ChangeLogReadLimiter(environment.largeEntryPermits(), openingIndex);
@@ -303,13 +309,27 @@ public final class BaseReplica {
      * matched another replica's since.
      */
     public void confirmFreshness(IndexWaiters.Callback callback) {
-        getRaftGroup().requestReadIndex(readIndex -> {
+        if (hasLostLeader()) {
+            callback.handleResult(false);
+            return;
+        }
+        requestReadIndex(readIndex -> {
             if (readIndex < 0) {
                 callback.handleResult(false);
             } else {
                 verifier.awaitVerified(readIndex, callback);
             }
         });
+    }
+
+    /** Returns whether a read should go to another replica, because this one has reached no leader for {@link #MAX_LEADER_WAIT_NANOS}. */
+    public boolean hasLostLeader() {
+        return !hasReachableLeader() && environment.runtime().getNowNanos() - lastLeaderNanos >= MAX_LEADER_WAIT_NANOS;
+    }
+
+    private boolean hasReachableLeader() {
+        long leaderId = getRaftGroup().getLeaderId();
+        return leaderId != ShardRuntime.NO_NODE && environment.transport().isReachable(leaderId);
     }
 
     /** As {@link #confirmFreshness}, and then waits for the intents that lock any of {@code keys}. It passes null, or a refusal. */
@@ -624,6 +644,9 @@ public final class BaseReplica {
     }
 
     void handleTick() {
+        if (hasReachableLeader()) {
+            lastLeaderNanos = environment.runtime().getNowNanos();
+        }
         appliedWaiters.failExpired(environment.runtime().getNowNanos());
         applyCost.handleTick(environment.runtime().getNowNanos());
         verifier.handleTick();

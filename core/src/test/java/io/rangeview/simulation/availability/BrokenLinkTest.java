@@ -147,6 +147,23 @@ final class BrokenLinkTest {
                 .containsOnly(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void readsDoNotWaitForAReplicaThatCannotReachItsLeader(int nodeCount) {
+        ShipmentCluster cluster = new ShipmentCluster(1, nodeCount, 32);
+        breakLink(cluster, cluster.getMachine(0), cluster.getMachine(1));
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (Machine machine : cluster.getMachines()) {
+            for (int range = 0; range < cluster.getRangeCount(); range++) {
+                reads.add(cluster.startRead(machine, Shipments.TABLE, range, false));
+            }
+        }
+
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+    }
+
     private static void breakLink(ShipmentCluster cluster, Machine first, Machine second) {
         cluster.getCluster().getNetwork().partition(List.of(first.getAddress()), List.of(second.getAddress()));
         cluster.runFor(Duration.ofSeconds(20));
