@@ -11,6 +11,8 @@ import io.rangeview.request.RequestException;
 import io.rangeview.schema.Values;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,17 @@ class MissedSchemaChangeTest {
                 "confirmed in 1 of 2");
 
         assertThat(fixture.selectValues("SELECT loans FROM books")).containsExactly(List.of(7));
+    }
+
+    @Test
+    void timeoutNamesThePartitionsThatWereNotSent() {
+        fixture.database.failureRule = _ -> RequestException.Kind.TIMEOUT;
+        String ids = IntStream.range(0, 400).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+
+        assertRefused(
+                () -> fixture.executeQuery("DELETE FROM books WHERE id IN (" + ids + ")"),
+                Kind.WRITE_TIMEOUT,
+                "confirmed in 0 of 400 partitions, and 272 were not sent and never will be");
     }
 
     @Test

@@ -95,9 +95,12 @@ final class WriteDispatcher {
         if (writes.size() == 1 || (appliedCount == 0 && areAllRefusals)) {
             return failure;
         }
+        int unsentCount = writes.size() - earlierCount - futures.size();
         return new QueryException(
                 QueryException.Kind.WRITE_TIMEOUT,
-                "the write is confirmed in " + appliedCount + " of " + writes.size() + " partitions: "
+                "the write is confirmed in " + appliedCount + " of " + writes.size() + " partitions"
+                        + (unsentCount == 0 ? "" : ", and " + unsentCount + " were not sent and never will be")
+                        + ". In one that failed: "
                         + failure.getMessage());
     }
 }
