@@ -16,3 +16,5 @@ A link whose content ended in a slash still passed, as another tester showed, be
 **Test.** `BackupIT.refusesBackupThroughLinkToUnmountedDirectoryOfArchive` and `refusesBackupIntoUnmountedDirectoryOfEndedBackup`, `JobTransitionsTest.keepsTheLastBackupOfEachLocationInAFullHistory`.
 
 **Cost.** A script that empties its directory needs the option. A path that the cluster has never used is still taken for a new location. A link that is moved to a new directory needs the option too, because jobs store only the path: `BackupIT.acceptsBackupIntoUnusedTargetOfRepointedLink` is expected to fail.
+
+A further tester (operator tools) passed the check with `.` or `..` inside the content of a dangling link. The content is now normalized, which replaces the rule for its suffix (`BackupIT`).

@@ -144,7 +144,7 @@ class BackupIT {
 
     /** A shell's completion appends the slash, which {@link Path} cannot express. */
     @ParameterizedTest
-    @ValueSource(strings = {"/", "/."})
+    @ValueSource(strings = {"/", "/.", "/../rangeview", "/.././rangeview"})
     void refusesBackupIntoTargetOfDanglingLinkWithASuffix(String suffix) throws Exception {
         Path parent = Files.createTempDirectory(directory, "suffix");
         Path mountPoint = parent.resolve("volume");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.HttpServer;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.server.config.NodeConfiguration;
@@ -12,6 +13,7 @@ import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.server.directory.NodeMover;
 import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
@@ -110,6 +112,23 @@ class CopiedClusterTest {
         assertThatThrownBy(() -> moveNode(1))
                 .hasMessageContainingAll("still runs at " + original.getAddress(1), "clone-node");
         assertThat(readIdentityFile(copy.getDataDirectory(1))).isEqualTo(copiedIdentity);
+    }
+
+    @Test
+    void copyCannotTakeTheIdOfANodeThatRefusesItsPassword() throws Exception {
+        copyCluster(1);
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(original.getAddress(1), NodeConfiguration.DEFAULT_ADMIN_PORT),
+                0,
+                "/",
+                exchange -> {
+                    exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAUTHORIZED, -1);
+                    exchange.close();
+                });
+        resources.add(() -> server.stop(0));
+        server.start();
+
+        assertThatThrownBy(() -> moveNode(1)).hasMessageContainingAll(original.getAddress(1), "refuses the password");
     }
 
     @Test

@@ -51,11 +51,11 @@ final class LocationJobs {
 
     /** A directory below an unmounted mount point does not exist, so its name and its parent identify it. */
     private static boolean isSameDirectory(Path firstPath, Path secondPath) {
-        Path first = followLinks(firstPath);
-        Path second = followLinks(secondPath);
         try {
-            return Files.isSameFile(first, second);
+            return Files.isSameFile(firstPath, secondPath);
         } catch (IOException _) {
+            Path first = followLinks(firstPath);
+            Path second = followLinks(secondPath);
             Path firstParent = first.getParent();
             Path secondParent = second.getParent();
             return firstParent != null
@@ -72,7 +72,7 @@ final class LocationJobs {
             for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
                 // The path of a link's content keeps a trailing slash, and then equals no parsed one.
                 target = target.resolveSibling(
-                        Files.readSymbolicLink(target).toString().replaceFirst("(?<=.)(/\\.?)+$", ""));
+                        Path.of(Files.readSymbolicLink(target).toString()).normalize());
             }
             return target;
         } catch (IOException _) {

@@ -10,6 +10,7 @@ import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.storage.ChecksummedFile;
+import java.net.HttpURLConnection;
 
 /** Lets a stopped node start at another address, as the same member of the same cluster. */
 public final class NodeMover {
@@ -51,7 +52,14 @@ public final class NodeMover {
                             .describeNode()
                             .id()
                     == info.id();
-        } catch (AdminException | ConfigurationException _) {
+        } catch (AdminException exception) {
+            if (exception.getStatusCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                throw new ConfigurationException("a node runs at " + info.formatName()
+                        + " and refuses the password, so it may be the original. Stop it, or put its password into "
+                        + configuration.clusterDirectory());
+            }
+            return false;
+        } catch (ConfigurationException _) {
             return false;
         }
     }
