@@ -153,7 +153,9 @@ final class GatedRead {
     /** Returns whether another read may need this one's snapshot, and the replica does not lag. */
     private boolean canProveCurrentSecond(GateStatus status) {
         SnapshotRetention retention = requirement.request().retention();
-        return (retention == SnapshotRetention.IF_KEYS_REMAIN || retention == SnapshotRetention.ALWAYS)
+        return (retention == SnapshotRetention.IF_KEYS_REMAIN
+                        || retention == SnapshotRetention.ALWAYS
+                        || retention == SnapshotRetention.CUT_START)
                 && requirement.isFresh(status, PREFERRED_PROOF_AGE_NANOS / 2);
     }
 

@@ -202,11 +202,7 @@ final class ViewSnapshotReader {
                                 status.oldestProof(),
                                 closeCount);
                     }
-                    boolean isProofOutdated =
-                            requirement.arrivalSeconds() <= provenSeconds && provenSeconds < request.nowSeconds();
-                    Outcome outcome =
-                            new Outcome(new Reply.Success(result), 0, isProofOutdated ? request.nowSeconds() : 0);
-                    return new WorkerResult(outcome, retainedSnapshot);
+                    return new WorkerResult(createOutcome(requirement, request, result), retainedSnapshot);
                 }
             } finally {
                 if (retainedSnapshot == null) {
@@ -263,7 +259,7 @@ final class ViewSnapshotReader {
                             status.oldestProof(),
                             closeCount);
                     ReadResult result = new ReadResult(0, position.toBytes(), null, List.of());
-                    return new WorkerResult(new Outcome(new Reply.Success(result)), retainedSnapshot);
+                    return new WorkerResult(createOutcome(requirement, request, result), retainedSnapshot);
                 }
             } finally {
                 if (retainedSnapshot == null) {
@@ -275,6 +271,13 @@ final class ViewSnapshotReader {
                 }
             }
         }
+    }
+
+    /** {@code request} has the times of the new snapshot. */
+    private static Outcome createOutcome(ProofRequirement requirement, ReadRequest request, ReadResult result) {
+        long provenSeconds = request.provenSeconds();
+        boolean isProofOutdated = requirement.arrivalSeconds() <= provenSeconds && provenSeconds < request.nowSeconds();
+        return new Outcome(new Reply.Success(result), 0, isProofOutdated ? request.nowSeconds() : 0);
     }
 
     /** A snapshot that was just opened may have a write, or follow a read, that depends on an expiry after the start of {@code request}. */

@@ -61,6 +61,24 @@ final class PagingSnapshotTest {
         assertSecondPagesSucceed();
     }
 
+    @Test
+    void laterPageOfACutMeetsNoUnprovenExpiry() {
+        writeExpiringRows();
+        ReadRequest request = createRequest(0);
+        List<KeyRange> keyRanges = List.of(request.keys(), createRequest(1).keys());
+
+        for (int round = 0; round < 400; round++) {
+            ReadResult page = cluster.waitFor(cluster.call(
+                    coordinator,
+                    node -> node.getDatabase()
+                            .openViewCut(request, keyRanges)
+                            .thenCompose(cut -> cut.read(request).whenComplete((_, _) -> cut.close()))));
+            assertThat(ShipmentCluster.listValues(ModelRow.decodeRows(view, page), Shipments.ID))
+                    .startsWith(0, 1, 2);
+            cluster.runFor(Duration.ofMillis(47));
+        }
+    }
+
     private void writeExpiringRows() {
         for (int ttlSeconds = 1; ttlSeconds <= 20; ttlSeconds++) {
             writeRow(100 + ttlSeconds, 0, 100, ttlSeconds);
