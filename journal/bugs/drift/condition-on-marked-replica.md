@@ -14,7 +14,8 @@ If it applies a condition that another leader has proposed, it starts its replac
 **Plain writes.** Two marked replicas also outvoted the third after a plain write to a row that both lacked, in all three positions of the leader. Now a marked replica never sends a majority chain, and starts its
 replacement at the first mismatch with an undamaged voter. That covers every kind of entry. Replacing it at each write to the table was rejected: a dry run under load would then be a repair.
 
-**Open.** Two marked replicas still confirm each other's view deltas until the third's report arrives, so for as long as that is down. An independent model tester (disks) showed a row under two keys
+**View deltas.** Two marked replicas confirmed each other's deltas while the third was down, and an independent model tester (disks) showed a row under two keys. Now a marked replica rejects the feeds of that table's views, as a
+damaged one does, before it releases another delta (`MarkedReplicaFeedTest`). So those views are refused while all reachable replicas of a range are marked, also on a single node.
 (`MarkedReplicaFeedTest`, which is expected to fail). No fix was tried. A marked replica could report a failed audit, and ignore the matches of peers that do; a range whose replicas are all marked must then still be repairable.
 
 **Tests.** `ConditionAfterDryRunTest`, with one node, and with one, two and three marked replicas of three. The simulation's `allowDriftMarks` accepted any wait for damaged rows. It now accepts only that of a named machine, while it stores that range's marks.

@@ -26,4 +26,7 @@ peer confirms it (`PendingNotification`), and a start resumes it. Release 0.4.0 
 
 **Cost.** Two small writes for each notification.
 
+After a failed attempt, every second one goes through a random reachable node (`DriftNotificationRelay`, feature version 7). A peer that no node reaches gets no proofs either.
+Test: `RelayedDriftNotificationTest`. A peer whose confirmation is lost rebuilds the segments twice.
+
 **What remains.** The peer cannot know the finding before a message reaches it, so it answers until then. If the copying node loses its view store first, only the repair finds the drift.

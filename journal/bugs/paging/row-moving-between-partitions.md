@@ -29,14 +29,15 @@ An independent model tester (reads) found that the first version refused `IN`, `
 One node had lagged when two others died, so it could reach neither the highest cursor nor a proof.
 
 - A snapshot now names its *stalled* base ranges: those without a proof for 2 s that have no leader or no reachable majority. If the cut is beyond a stalled cursor, all reachable replicas open a snapshot, and the cut takes some that agree (`CutSnapshots`).
-- If none agree, the view holds no right answer: a row that left one node's partitions in the gap is in no snapshot, and a blind delete leaves no old row. A raised `max_staleness` asks for
-  availability, so each node then keeps its stalled cursors, and the result has a warning. The rows of all other base ranges still appear once.
+- If none agree, the view holds no right answer: a row that left one node's partitions in the gap is in no snapshot, and a blind delete leaves no old row. Under a raised `max_staleness`, the cut then has only
+  the snapshots that agree with that of its first partition, and a read that needs another is refused. The second version answered with unequal cursors and a warning, which was a wrong answer.
+  The cost is that `IN`, `count(*)` and the first page of a scan or `export` can fail for the whole outage.
 - With the default, the read is refused. That begins up to 8 s before the gate would refuse it.
 - Feeds can stop without a lost majority. So after one failed wait, all feeds of a snapshot with proofs older than 8 s count as stalled. Such a read takes a `request_timeout` longer.
 - A view range without a reachable replica fails only a read that gets to it. One whose reachable replicas are all not ready still fails the first page of a scan.
 - An isolated node refused its own requests to release snapshots, so each cut stayed open until its timeout.
 
-`ViewCutOutageTest` has these cases. Five of its first six failed before. Two more are expected to fail: the wrong result with a warning, and the early refusal.
+`ViewCutOutageTest` has these cases. One is expected to fail: the early refusal.
 
 ## Short-lived referenced values
 
@@ -61,7 +62,9 @@ Tests: `ViewCutTest.returnsReferencedValuesThatLivedBetweenTwoBaseSnapshots`, wh
 
 ## Across pages
 
-A result of several pages can still omit or repeat such a row. No server can answer all such reads correctly. Let a page end after `north`, let a row then move from `south` to `north`, and let the client pause
+Each page had a cut of its own, or none. On five nodes with 700 moves a second between two depots of 6,000 rows, 162 of 461 reads with `IN` and pages of 5,000 rows were wrong.
+
+No server can answer all such reads. Let a page end after `north`, let a row then move from `south` to `north`, and let the client pause
 for longer than `max_staleness`. The next page has four choices:
 
 | It | And so |
@@ -71,15 +74,35 @@ for longer than `max_staleness`. The next page has four choices:
 | Returns it under `north` | Reopens a finished partition, against the order of pages, `GROUP BY` and `PER PARTITION LIMIT`. It must also know that no earlier page had the row, from state that grows with the moves or the result |
 | Refuses | Never lets a scan or `export` of a busy view end if that takes longer than `max_staleness` |
 
-For reads that end within `max_staleness`, a fix is left to try: keep the cut between pages, and refuse afterwards. To refuse only inside the race, it needs a history of moves between partitions on all replicas.
-Until then only the first page takes a cut. One on each later page would remove duplicates within that page only, which no client could rely on.
+So an `IN` keeps its cut between pages, and the paging state (version 4) names its snapshots (`CutPager`). Once the cut is older than `max_staleness` or lost, the page takes a new one,
+and needs one of three proofs that no row has crossed the boundary (`CutComparison`). Without any, the client must start again.
 
-**Checked** by a second model: no answer is right after such a pause, but the omission is **only a cost** argument. A refusal is right, and pages within one partition already use it.
-The fix above is left to try. Long scans of a busy view would then have to read the base table.
+| Proof | Covers |
+| --- | --- |
+| The replicas have stored no delete in the selected partitions (`MoveHistory`) | Any size and pause, under inserts and updates of other columns |
+| The earlier keys have the digest of the returned rows | A restarted replica, and changes among the later rows |
+| In the old cut, no row that has entered the earlier keys was among the later ones, and in the new cut, none that has left them | Rows that come from and go to other partitions, within the limits of the comparison |
+
+The paging state keeps the hashes of the rows that have left, so that one that returns is not repeated.
+
+With the same load, none of 477 reads was wrong or refused. Reads with pauses of 9 s succeeded beside inserts and moves to a third depot, and 15 continued after the crash of a node.
+
+**Cost.** Each page but the last reads its keys a second time, and each later page takes one more round trip. The median of three pages went from 31 to 40 ms, and with a mutable clustering key from 49 to 37 ms, in one run each.
+A comparison of 400,000 rows took 0.6 s. A read that outlasts `max_staleness` while rows cross is refused each time. Each live frame takes the lock of `MoveHistory`; the write rate was not measured.
+
+**Regression.** In a view with TTLs, 18 of 175 reads had to start again, because a later page met an expiry between the cut's proof and its opening. A cut now [requests a proof of the current second](paging-unproven-expiry.md), and none of 179 did.
+A cut that spans nodes can still meet one if a second begins while it is sealed.
+
+**Rejected.** Recording the frames of the selected keys for each unfinished read would test each view row against thousands of abandoned reads.
+
+## Scans
+
+**Open.** Under the same load, 42 of 103 scans of three pages were wrong. A scan selects all partitions, so nearly every move crosses some boundary, and the rule of `IN` would refuse each scan or `export` of a busy view
+that outlasts `max_staleness`. `export` also reads its token ranges by separate statements. A scan could keep its cut while that is young and continue unchecked afterwards. That was not tried: no client could tell which kind it got.
 
 ## Tests
 
-`RowMovingBetweenPartitionsTest` (9 cases fail without a cut; the one of several pages is expected to fail), `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
+`RowMovingBetweenPartitionsTest` (9 cases fail without a cut; the scan of several pages is expected to fail), `CutPagingTest`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
 The simulation's workload `cuts` checks a read of several partitions as one read. 132 runs of all scenarios checked 56,163 of them, without a violation.
 
 ## Cost
@@ -97,7 +120,5 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 - A read of one partition, or of a view whose partition key is part of the base key, is unchanged. Each row of a live frame has one or two more bytes.
 - Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes.
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
-- If the view's clustering key can change too, the first of several pages is read twice, because a later page cannot continue in a cut.
+- If the view's clustering key can change too, the first of several pages of a scan is read twice, because its later pages do not continue in the cut.
 - Such reads go to few nodes, not to the replica that caches each partition.
-
-A later tester found that a view with eight buckets lost the warning of an outage, because a page keeps eight warnings. It now comes first (`ViewCutOutageTest.warningOfTheCutPrecedesThoseOfStaleRanges`).
