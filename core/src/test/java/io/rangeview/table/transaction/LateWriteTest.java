@@ -25,11 +25,14 @@ import io.rangeview.request.transaction.TransactionId;
 import io.rangeview.request.transaction.TransactionRequest.Decide;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
 import io.rangeview.request.transaction.TransactionRequest.Refuse;
+import io.rangeview.request.transaction.TransactionRequest.Reject;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
+import io.rangeview.request.transaction.TransactionRequest.Resolve;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Operator;
 import io.rangeview.schema.Values;
 import io.rangeview.table.apply.TestRange;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -385,6 +388,21 @@ final class LateWriteTest {
 
         assertThat(getAnswer(ranges.write(late))).isEqualTo(Answer.INVALID);
         assertThat(readDepot(0)).isEqualTo("later");
+    }
+
+    /** The coordinator runs an aborted batch again, which then meets the record of its own failed condition. */
+    @Test
+    @ExpectedFailure(message = "[answer to the only attempt]")
+    void onlyAttemptOfABatchIsAnsweredIfItIsAbortedAfterItsConditionHasFailed() {
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        var result = ranges.startTransaction(requireRow(setDepot(0, timestamp, "new")), setDepot(1, timestamp, "new"));
+        ranges.deliverAll(isRequest(Reject.class).negate());
+        Reject rejection = (Reject) ranges.findMessage(isRequest(Reject.class)).request();
+        ranges.sendRequest(0, new Resolve(rejection.transactionId()), 0);
+        ranges.deliverAll(isRequest(Resolve.class));
+        ranges.deliverAll();
+
+        assertThat(getAnswer(result)).as("answer to the only attempt").isEqualTo(Answer.SUCCESS);
     }
 
     @Test

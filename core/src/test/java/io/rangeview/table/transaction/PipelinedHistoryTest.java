@@ -46,7 +46,8 @@ final class PipelinedHistoryTest {
                 "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES READS",
                 "BATCHES SINGLES OTHER_CLIENTS PIPELINE SKEW LISTS READS",
                 "BATCHES SINGLES OTHER_CLIENTS CONDITIONS DUPLICATES LISTS READS",
-                "BATCHES SINGLES OTHER_CLIENTS STOCK_DRIVER LISTS EVICTION"
+                "BATCHES SINGLES OTHER_CLIENTS STOCK_DRIVER LISTS EVICTION",
+                "SINGLES OTHER_CLIENTS PIPELINE STOCK_DRIVER LISTS EVICTION"
             })
     void everyHistoryHasASerialOrder(String features) {
         List<PipelineHistory> wrongHistories = runHistories(FeatureVersions.SUPPORTED.latest(), features)
@@ -88,10 +89,22 @@ final class PipelinedHistoryTest {
 
     /** In this seed, the evicted overtake has changed another cell of the row, so no stamp shows it. */
     @Test
-    @ExpectedFailure(message = "[whether the history has a serial order]")
     void appendOfAStockDriverPrecedesWhatFollowedItsEvictedOvertake() {
         PipelineHistory history = new PipelineHistory(
                 1084,
+                FeatureVersions.SUPPORTED.latest(),
+                parseFeatures("BATCHES SINGLES OTHER_CLIENTS STOCK_DRIVER LISTS EVICTION"));
+
+        assertThat(history.hasSerialOrder())
+                .as("whether the history has a serial order")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[whether the history has a serial order]")
+    void batchOfAStockDriverPrecedesWhatFollowedItsEvictedOvertake() {
+        PipelineHistory history = new PipelineHistory(
+                1262,
                 FeatureVersions.SUPPORTED.latest(),
                 parseFeatures("BATCHES SINGLES OTHER_CLIENTS STOCK_DRIVER LISTS EVICTION"));
 
