@@ -62,6 +62,20 @@ final class TransactionTest {
     }
 
     @Test
+    void rowAdmitsALimitedNumberOfPartsWithConditions() {
+        for (int count = 0; count < PartitionQueue.MAX_CONDITIONAL_PART_COUNT + 10; count++) {
+            ranges.startTransaction(setDepot(0, "a"), requireDepot(setDepot(1, "a"), "a"));
+        }
+        ranges.deliverAll(isRequest(Prepare.class));
+        assertThat(ranges.getIntents(1).getIntents().size()).isEqualTo(PartitionQueue.MAX_CONDITIONAL_PART_COUNT);
+
+        ranges.startTransaction(setDepot(2, "a"), setDepot(1, "without conditions"));
+        ranges.deliverAll(isRequest(Prepare.class));
+
+        assertThat(ranges.getIntents(1).getIntents().size()).isEqualTo(PartitionQueue.MAX_CONDITIONAL_PART_COUNT + 1);
+    }
+
+    @Test
     void uncontendedTransactionNeedsNoConfirmation() {
         var result = ranges.startTransaction(setDepot(0, "a"), setDepot(1, "a"));
         ranges.deliverAll(isRequest(Confirm.class).negate());
