@@ -16,7 +16,16 @@ has later entries, or a voter has disconnected.
 
 **Cost.** Writes resume some seconds after the return, and the full node catches up within its reserve for that.
 
-**Open.** A node that has lost its reserve too cannot catch up, so the range still waits for space if that node is far behind. `writesResumeBesideANodeWithoutItsReserve` is expected to fail.
+## Beside a node without its reserve
 
-**Also open,** found by another independent model tester: the full node spends its reserve itself if its backlog is larger. With 53 MiB free and 250 MiB of backlog, a pause of 8 s left two of four ranges
-without writes until space was freed, as in 0.4.0. It ends in the state of `writesResumeBesideANodeWithoutItsReserve`.
+Another independent model tester found that the writes still stopped if another program had taken the full node's reserve, or if its backlog was larger: with 53 MiB free and 250 MiB of backlog,
+a pause of 8 s left two of four ranges without writes until space was freed, as in 0.4.0.
+
+**Cause.** The leader suspended the absent voter because the full one answered its heartbeats. A suspension takes effect when it is appended, so from then on every commit needed the full voter, which could not catch up.
+The first fix was also wrong about the verification of a restarted voter: that needs only a round of heartbeats.
+
+**Fix.** Invariant: a voter is suspended only while the other counted voters that hold the commit index are a majority (`VoterExclusion`). The suspension could not have been committed any earlier.
+
+**Tests.** `PauseBesideFullDiskTest.writesResumeBesideANodeWithoutItsReserve` and `writesResumeAfterARestartBesideANodeWithoutItsReserve`.
+
+**Cost.** None known. A leader of 0.4.0 still suspends early.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * membership entry, which the leader appends only after the previous one is committed.
  *
  * <pre>
- * counted   -> suspended  it has failed or sent no verified reply for exclusionTicks, while the other counted voters are an active majority
+ * counted   -> suspended  it has failed or sent no verified reply for exclusionTicks, while the other counted voters are an active majority that holds the commit index
  * suspended -> excluded   the voter is still inactive
  * excluded  -> suspended  the voter is active: it replies, is verified, can sync and has not failed
  * suspended -> counted    the voter is active
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The cost: while a voter is suspended, it cannot take the role of another voter that fails. So a stalled disk is no
  * reason for a suspension; see {@link Message.UnsyncedVote}. It is also waived for a voter that is expected to return with a current disk, and for one that another
  * voter still reaches, which can continue with that one if the leader fails.
+ *
+ * <p>A suspension takes effect when it is appended, and only the other voters can end it. One of them that is behind may never catch up, as on
+ * a full disk, so the suspension waits for it. It could not be committed any earlier.
  */
 final class VoterExclusion {
     private final Replica replica;
@@ -95,8 +98,8 @@ final class VoterExclusion {
         if (current.suspendedVoters().isEmpty() && !hasAbsentMember()) {
             return null;
         }
-        boolean hasActiveMajority =
-                current.hasMajority(nodeId -> !current.suspendedVoters().contains(nodeId) && isActive(nodeId));
+        boolean hasActiveMajority = current.hasMajority(
+                nodeId -> !current.suspendedVoters().contains(nodeId) && isActive(nodeId) && hasCommitIndex(nodeId));
         List<Long> suspendedIds = new ArrayList<>();
         List<Long> excludedIds = new ArrayList<>();
         for (long nodeId : current.voters()) {
@@ -120,6 +123,11 @@ final class VoterExclusion {
         return !replica.hasFailed.test(nodeId)
                 && !replica.isDiskStalled.test(nodeId)
                 && (stream == null || (stream.progress.isVerified() && members.isResponsive(stream)));
+    }
+
+    private boolean hasCommitIndex(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        return stream == null || stream.progress.matchIndex.getValue() >= replica.log.getCommitIndex();
     }
 
     private boolean isAbsent(long nodeId) {
