@@ -20,6 +20,10 @@ public record FileList(long storeId, SortedMap<String, Long> sizesByName) implem
 
     private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,63}");
 
+    public long countBytes() {
+        return sizesByName.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Returns the files of this list that {@code heldFiles} lacks. */
     public FileList subtractFiles(FileList heldFiles) {
         var remaining = new TreeMap<>(sizesByName);

@@ -33,6 +33,7 @@ final class FileSnapshotWriter implements AutoCloseable {
     private @Nullable IncomingFiles files;
     private @Nullable FileCursor cursor;
     private @Nullable RangeScan scan;
+    private long missingBytes;
 
     /** {@code installedState} is null while checks remain. */
     record Step(long checkedBytes, @Nullable RangeState installedState) {}
@@ -58,14 +59,22 @@ final class FileSnapshotWriter implements AutoCloseable {
     boolean storeChunk(FileChunk chunk) {
         if (chunk instanceof FileChunk.Header(FileList allFiles) && files == null) {
             files = store.openIncomingFiles();
-            cursor = new FileCursor(files.startCopy(allFiles));
+            FileList missingFiles = files.startCopy(allFiles);
+            cursor = new FileCursor(missingFiles);
+            missingBytes = missingFiles.countBytes();
         } else if (chunk instanceof FileChunk.Content content && files != null && cursor != null) {
             cursor.advancePast(content);
+            missingBytes -= content.countBytes();
             files.appendToFile(content.fileName(), content.getTail());
         } else {
             throw new DecodingException("a copy of files must have one header, as its first chunk");
         }
         return cursor.isAtEnd();
+    }
+
+    /** Returns the size of the content that the header has listed, and that is not stored yet. */
+    long getMissingBytes() {
+        return missingBytes;
     }
 
     /**

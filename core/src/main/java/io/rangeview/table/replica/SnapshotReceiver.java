@@ -45,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * TRANSFERRING -> ENDED         the snapshot is installed
  * any          -> ENDED         the member closes, or returns to its stored rows
  * </pre>
+ *
+ * <p>Invariant: a copy of files has reserved the space for all that it lacks, or else gives up the files that it has. So copies that do not fit together run in turn.
  */
 final class SnapshotReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
@@ -113,7 +115,7 @@ final class SnapshotReceiver {
     /** {@code byteCount} is null if the chunk was not stored, because the staged ones could not be installed in the free space. */
     private record StoredChunk(@Nullable CheckedRead<Long> byteCount, boolean isPauseRequired) {}
 
-    private record StoredFileChunk(boolean isLast, boolean isPauseRequired) {}
+    private record StoredFileChunk(boolean isLast, boolean isPauseRequired, long missingBytes) {}
 
     /** Creates a receiver for a replica that had reached {@code position}, with an {@code intactBase} if its rows are right. */
     SnapshotReceiver(
@@ -210,6 +212,7 @@ final class SnapshotReceiver {
                     ? environment.disk().openReservation(member.getRequiredFreeBytes() > 0)
                     : null;
             if (reservation == null) {
+                store.deleteIncomingFiles();
                 postponeTransfer();
                 return;
             }
@@ -363,14 +366,18 @@ final class SnapshotReceiver {
         });
     }
 
-    private void storeFileChunk(FileChunk chunk, Runnable acknowledgement) {
+    private void storeFileChunk(
+            FileChunk chunk, DiskReservations.Reservation fileReservation, Runnable acknowledgement) {
         if (fileWriter == null) {
             fileWriter = new FileSnapshotWriter(store, member.getKeyspace(), marker.epoch());
         }
         FileSnapshotWriter writer = fileWriter;
         Supplier<StoredFileChunk> task = () -> {
             try {
-                return new StoredFileChunk(writer.storeChunk(chunk), getFreeBytes() == 0);
+                boolean isLast = writer.storeChunk(chunk);
+                long missingBytes = writer.getMissingBytes();
+                return new StoredFileChunk(
+                        isLast, !tryUpdateReservation(fileReservation, chunk, missingBytes), missingBytes);
             } finally {
                 chunk.releaseBuffer(environment.fileBuffers());
             }
@@ -381,11 +388,30 @@ final class SnapshotReceiver {
                 closeTransfer();
                 installFiles(writer);
             } else if (stored.isPauseRequired()) {
+                if (member.getRequiredFreeBytes() == 0) {
+                    LOGGER.warn(
+                            "Range {}: the snapshot waits for {} MiB of free disk space, beside the reserve",
+                            member.getKeyspace().range(),
+                            Math.ceilDiv(stored.missingBytes(), 1 << 20));
+                }
+                member.setRequiredFreeBytes(stored.missingBytes(), MIN_PROBE_DELAY_NANOS);
                 postponeTransfer();
             } else {
+                member.setRequiredFreeBytes(0, 0);
                 environment.maintenanceBudget().paceRead(getPriority(), chunk.countBytes(), 0, acknowledgement);
             }
         });
+    }
+
+    /** Makes {@code fileReservation} hold {@code missingBytes}, and returns whether the copy may continue after {@code storedChunk}. */
+    private boolean tryUpdateReservation(
+            DiskReservations.Reservation fileReservation, FileChunk storedChunk, long missingBytes) {
+        if (storedChunk instanceof FileChunk.Header) {
+            return fileReservation.tryReserveBytes(missingBytes, true);
+        }
+        fileReservation.releaseBytes(storedChunk.countBytes());
+        // Client writes may have taken reserved space. A flush or compaction can return it before the copy needs it.
+        return environment.disk().getAvailableBytes(DiskPriority.BULK) + missingBytes > 0;
     }
 
     private void installFiles(FileSnapshotWriter writer) {
@@ -479,7 +505,7 @@ final class SnapshotReceiver {
         public void handleChunk(ByteReader content, Runnable acknowledgement) {
             hasReceivedChunk = true;
             switch (TransferredChunk.readFrom(content, environment.fileBuffers())) {
-                case FileChunk chunk -> storeFileChunk(chunk, acknowledgement);
+                case FileChunk chunk -> storeFileChunk(chunk, chunkReservation, acknowledgement);
                 case SnapshotChunk chunk -> handleRows(chunk, acknowledgement);
             }
         }

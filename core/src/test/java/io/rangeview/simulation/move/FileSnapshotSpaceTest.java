@@ -3,28 +3,53 @@ package io.rangeview.simulation.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters;
-import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedRangeFiles;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.storage.space.DiskReservations;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** A node needs file copies of four ranges, and has room for two. */
+/** The four replicas of a node have drifted, and it has room for the file copies of two. */
 final class FileSnapshotSpaceTest {
     private static final int ROW_COUNT = 400;
     private static final int MANIFEST_BYTES = 2_000;
+    private static final int SKIPPED_WRITE_COUNT = 40;
 
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
     private final Machine target = cluster.getMachine(2);
 
-    /** An installed copy takes no further space here, as if it had replaced a directory of its size. */
     @Test
-    @ExpectedFailure(message = "[installed copies]")
     void copiesThatDoNotFitTogetherRunInTurn() {
+        prepareCopies();
+        limitFreeSpace();
+
+        assertDriftedReplicasAreReplaced();
+        assertThat(cluster.getCounter(target, Counters.Counter.RESTORED_BYTES))
+                .as("no file is copied twice")
+                .isLessThan(ROW_COUNT * MANIFEST_BYTES * 3L / 2);
+    }
+
+    @Test
+    void unfinishedCopiesThatFillTheDiskGiveUpTheirFiles() {
+        prepareCopies();
+        SimulatedRangeFiles files = target.getDisk().getBaseStore().getRangeFiles();
+        // The space for all copies is gone once they are half done.
+        AtomicBoolean isLimited = new AtomicBoolean();
+        target.setFreeDiskBytes(() -> {
+            long freeBytes = ROW_COUNT * MANIFEST_BYTES * 5L / 10 - files.countIncomingBytes();
+            isLimited.compareAndSet(false, freeBytes <= 0);
+            return isLimited.get() ? DiskReservations.MIN_BULK_HEADROOM_BYTES + freeBytes : 1L << 40;
+        });
+
+        assertDriftedReplicasAreReplaced();
+        assertThat(isLimited).isTrue();
+    }
+
+    /** The next start of the target begins all copies at once. */
+    private void prepareCopies() {
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, MANIFEST_BYTES);
         cluster.getCluster().enableRangeFiles();
         for (Machine machine : cluster.getMachines()) {
@@ -32,14 +57,26 @@ final class FileSnapshotSpaceTest {
             machine.callNode(node -> node.getFaultInjector().setChunkDivisor(50));
         }
         cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
-        target.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
-        target.start();
-        cluster.runFor(Duration.ofSeconds(10));
+        target.callNode(node -> node.getFaultInjector().skipWrites(SKIPPED_WRITE_COUNT));
+        cluster.writeRows(cluster.getMachine(0), SKIPPED_WRITE_COUNT, 2, MANIFEST_BYTES);
+        cluster.waitUntil(
+                "all replicas have drifted",
+                () -> cluster.getCounter(target, Counters.Counter.DRIFTED_BASE_REPLICAS)
+                        >= ShipmentCluster.RANGE_COUNT);
+        cluster.runFor(Duration.ofSeconds(1));
+        target.getProcess().kill();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+    }
 
+    /** An installed copy takes no further space here, as if it had replaced a directory of its size. */
+    private void limitFreeSpace() {
         SimulatedRangeFiles files = target.getDisk().getBaseStore().getRangeFiles();
         long capacityBytes = DiskReservations.MIN_BULK_HEADROOM_BYTES + ROW_COUNT * MANIFEST_BYTES * 6L / 10;
         target.setFreeDiskBytes(() -> capacityBytes - files.countIncomingBytes());
-        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+    }
+
+    private void assertDriftedReplicasAreReplaced() {
+        target.start();
         cluster.runFor(Duration.ofMinutes(3));
 
         assertThat(cluster.getCounter(target, Counters.Counter.RESTORED_BYTES)).isPositive();
