@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.metadata.MetadataFixture;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.schema.Schema;
@@ -36,6 +38,28 @@ class RevocationTest {
             assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
             createRole(cluster, ROLE_NAME);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoveryKeepsTheGrantOnATruncatedTableButNotOnADroppedOne(boolean isDropped) {
+        SimulatedCluster cluster = createClusterWithRole(1);
+        SimulatedMember node = cluster.getNode(0);
+        Schema schema = MetadataFixture.addView(node.getMetadata().schema());
+        updateSchema(cluster, schema);
+        Table table = schema.tables().getFirst();
+        var grant = new Grant(Permission.ADMIN, table.keyspace(), table.name());
+        cluster.waitForResult(node.getService().submit(new MetadataCommand.GrantPermission(ROLE_NAME, grant)));
+        cluster.getSimulator().runFor(Duration.ofSeconds(2));
+        cluster.killNode(0);
+        Schema rangeSchema = schema.withTables(isDropped ? List.of() : List.of(table))
+                .withTables(List.of(table.withId(schema.nextTableId())));
+        var file = node.getProcess().getDisk().getMetadataFile();
+
+        MetadataRecovery.forceSingleVoter(file, node.getNodeId(), (_, _) -> rangeSchema);
+
+        assertThat(MetadataRecovery.readMetadata(file).findRole(ROLE_NAME).grants())
+                .isEqualTo(isDropped ? List.of() : List.of(grant));
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The commands that change roles. None of them can remove the last cluster administrator. */
 record RoleTransitions(MetadataDraft draft) {
@@ -126,11 +128,18 @@ record RoleTransitions(MetadataDraft draft) {
 
     /** Moves the grants on a renamed view, and removes those that a later keyspace or table of a dropped one's name would inherit. */
     void adaptGrantsToSchema(Schema oldSchema) {
+        updateGrants(grants -> grants.map(grant -> grant.followRename(oldSchema, draft.schema))
+                .filter(grant -> grant.hasResourceIn(draft.schema) || !grant.hasResourceIn(oldSchema)));
+    }
+
+    /** Removes the grants on a name that may have been dropped and used again in the versions that the schema has skipped since {@code oldSchema}. */
+    void revokeGrantsOnReplacedTables(Schema oldSchema) {
+        updateGrants(grants -> grants.filter(grant -> !grant.mayNameReplacedTable(oldSchema, draft.schema)));
+    }
+
+    private void updateGrants(UnaryOperator<Stream<Grant>> update) {
         for (Role role : draft.roles) {
-            List<Grant> grants = role.grants().stream()
-                    .map(grant -> grant.followRename(oldSchema, draft.schema))
-                    .filter(grant -> grant.hasResourceIn(draft.schema) || !grant.hasResourceIn(oldSchema))
-                    .toList();
+            List<Grant> grants = update.apply(role.grants().stream()).toList();
             if (!grants.equals(role.grants())) {
                 draft.roles = replaceGrants(role, grants);
             }

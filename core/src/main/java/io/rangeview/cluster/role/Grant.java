@@ -43,6 +43,19 @@ public record Grant(
         return newTable == null ? this : new Grant(permission, keyspace, newTable.name());
     }
 
+    /** Returns whether the table of this name may have been dropped and created again between the two schemas. */
+    public boolean mayNameReplacedTable(Schema oldSchema, Schema newSchema) {
+        if (keyspace == null || table == null) {
+            return false;
+        }
+        Table oldTable = oldSchema.findTable(keyspace, table);
+        Table newTable = newSchema.findTable(keyspace, table);
+        return oldTable != null
+                && newTable != null
+                && oldTable.id() != newTable.id()
+                && newSchema.getDropVersion(newTable) > oldSchema.version();
+    }
+
     /** Returns this grant, with its base table in place of a view. */
     public Grant toBaseTable(Schema schema) {
         Table view = keyspace == null || table == null ? null : schema.findTable(keyspace, table);

@@ -93,6 +93,33 @@ final class LostArchiveFileTest {
                 .isNull();
     }
 
+    @Test
+    void tableIsRestoredWithoutTheRoleFile() {
+        ArchiveFixtures.startArchive(cluster);
+        long timeMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".roles")))
+                .isTrue();
+
+        assertThat(ArchiveFixtures.runRestore(cluster, timeMicros, "copy").failure())
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[backups after the loss]")
+    void lostFileOfTheBackupCausesAnotherBackup() {
+        cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
+        ArchiveFixtures.startArchive(cluster);
+        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".rows")))
+                .isTrue();
+
+        cluster.runFor(Duration.ofMinutes(5));
+
+        assertThat(ArchiveFixtures.listBackupNames(cluster))
+                .as("backups after the loss")
+                .hasSizeGreaterThan(1);
+    }
+
     private ArchiveSeries listIntactRounds() {
         var storage = cluster.getCluster().getBackupStorage();
         String backupName = ArchiveFixtures.listBackupNames(cluster).getFirst();
