@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Sends random writes and reads to random nodes through {@link Database}, and records them in the history. */
 public final class Clients {
@@ -283,13 +284,19 @@ public final class Clients {
         });
     }
 
-    /** Answers a challenge with one resend, as a driver does. */
     private static CompletableFuture<Void> sendWrite(Database database, PartitionWrite write) {
-        return database.write(write).exceptionallyCompose(error -> {
+        return answerChallenge(
+                database.write(write), () -> database.write(write.withConfirmation(Attempt.Confirmation.AWAITED)));
+    }
+
+    /** Answers a challenge of {@code firstAttempt} with one {@code resend}, as a driver does. */
+    static <T> CompletableFuture<T> answerChallenge(
+            CompletableFuture<T> firstAttempt, Supplier<CompletableFuture<T>> resend) {
+        return firstAttempt.exceptionallyCompose(error -> {
             Throwable cause = error instanceof CompletionException ? error.getCause() : error;
             return cause instanceof RequestException failure
                             && failure.getCode() == RequestException.Code.UNCONFIRMED_ATTEMPT
-                    ? database.write(write.withConfirmation(Attempt.Confirmation.AWAITED))
+                    ? resend.get()
                     : CompletableFuture.failedFuture(cause);
         });
     }

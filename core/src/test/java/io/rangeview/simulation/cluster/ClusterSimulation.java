@@ -34,6 +34,12 @@ final class ClusterSimulation {
     private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+    /**
+     * Divided chunks can copy fewer entries per second than the transaction workload writes. A recovery that takes longer than
+     * this therefore continues with the production chunk sizes, under the full load.
+     */
+    private static final Duration DIVIDED_CHUNK_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     /** The row checker follows at most 64 concurrent reads. */
     private static final int RANGES_PER_FINAL_READ = 8;
@@ -55,6 +61,7 @@ final class ClusterSimulation {
     private final @Nullable PipelineClients pipelineClients;
     private final @Nullable ExpiryClients expiryClients;
     private final @Nullable CutClient cutClient;
+    private int chunkDivisor;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -65,6 +72,7 @@ final class ClusterSimulation {
         this.workload = workload;
         this.simulator = new Simulator(seed);
         this.cluster = new SimulatedCluster(simulator, scenario.drawShape(simulator.getRandom()));
+        this.chunkDivisor = cluster.getShape().chunkDivisor();
         cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
         cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
         if (Math.floorMod(seed, 5) < 2) {
@@ -191,9 +199,6 @@ final class ClusterSimulation {
         faults.start();
         MemoryChecker.runAndCheckSums(cluster, FAULT_DURATION);
         faults.stop();
-        if (transactionClients != null) {
-            transactionClients.reduceRate();
-        }
         // Longer than the delay of any fault that is still to come, such as the return of an old disk.
         simulator.runFor(Duration.ofSeconds(12));
         waitUntilSolved(
@@ -205,10 +210,27 @@ final class ClusterSimulation {
         // A node that has just started has no polled status yet.
         simulator.runFor(Duration.ofSeconds(1));
         RangeRecovery recovery = new RangeRecovery(cluster);
+        long recoveryStartNanos = simulator.getNowNanos();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, () -> {
             recovery.resolveListedWaits(clients);
+            if (transactionClients != null
+                    && simulator.getNowNanos() - recoveryStartNanos >= DIVIDED_CHUNK_TIMEOUT.toNanos()) {
+                setChunkDivisor(1);
+            }
             return findRecoveryProblem();
         });
+        setChunkDivisor(cluster.getShape().chunkDivisor());
+    }
+
+    private void setChunkDivisor(int divisor) {
+        if (divisor != chunkDivisor) {
+            chunkDivisor = divisor;
+            cluster.logEvent("set the chunk divisor to " + divisor);
+            cluster.countEvent("chunk_divisor_change");
+            cluster.getMachines()
+                    .forEach(machine ->
+                            machine.callNode(node -> node.getFaultInjector().setChunkDivisor(divisor)));
+        }
     }
 
     private void checkConvergence() {

@@ -1,6 +1,7 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.Job;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
@@ -98,14 +101,32 @@ final class Operator {
         submit(new MetadataCommand.StartJob(new JobSpecification(kind, viewId, firstRange, rangeCount - 1, false)));
     }
 
-    /** Repeats a lost request only for the last node of a site. The cluster must replace any other by itself, but never a whole site. */
+    /**
+     * Repeats an unacknowledged request only for the last node of a site. The cluster must replace any other by itself, but never a
+     * whole site. An acknowledged removal that is lost fails the run.
+     */
     void removeNode(long nodeId) {
-        submit(new MetadataCommand.RemoveNode(nodeId));
+        AtomicBoolean isAcknowledged = new AtomicBoolean();
+        submit(new MetadataCommand.RemoveNode(nodeId), result -> isAcknowledged.set(result.isAccepted()));
         simulator.schedule(10 * RETRY_INTERVAL_NANOS, () -> {
-            if (isLastActiveNodeOfSite(nodeId)) {
+            if (isAcknowledged.get()) {
+                checkRemoval(nodeId);
+            } else if (isLastActiveNodeOfSite(nodeId)) {
                 removeNode(nodeId);
             }
         });
+    }
+
+    /** Waits for a healthy cluster, because restarted nodes show older metadata until they have replayed their logs. */
+    private void checkRemoval(long nodeId) {
+        Member member = cluster.getLatestMetadata().findMember(nodeId);
+        if (member == null || !member.isActive()) {
+            cluster.countEvent("acknowledged_removal");
+        } else if (ClusterHealth.findProblem(cluster) == null) {
+            throw new AssertionError("node " + nodeId + " is active after its acknowledged removal");
+        } else {
+            simulator.schedule(RETRY_INTERVAL_NANOS, () -> checkRemoval(nodeId));
+        }
     }
 
     private boolean isLastActiveNodeOfSite(long nodeId) {
@@ -186,11 +207,16 @@ final class Operator {
     }
 
     void submit(MetadataCommand command) {
+        submit(command, _ -> {});
+    }
+
+    private void submit(MetadataCommand command, Consumer<CommandResult> callback) {
         cluster.logEvent("request " + command);
         cluster.drawMachine()
-                .callNode(node -> node.getMetadataService()
-                        .submit(command)
-                        .thenAccept(result -> cluster.logEvent(command + ": " + result)));
+                .callNode(node -> node.getMetadataService().submit(command).thenAccept(result -> {
+                    cluster.logEvent(command + ": " + result);
+                    callback.accept(result);
+                }));
     }
 
     /** Gives a view 2, 3 or 5 buckets in half of the cases. The cluster id is random, and takes no further draw. */

@@ -37,15 +37,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the stores of a cluster that takes no writes, bypassing the nodes. */
 public final class StoredRows {
     private static final List<Family> ROW_FAMILIES = List.of(Family.ROWS, Family.LARGE_CELLS);
+
+    private record LoggedEntry(long index, int hash, int hashWithoutSkip) {}
 
     private StoredRows() {}
 
@@ -125,19 +129,33 @@ public final class StoredRows {
             return;
         }
         ClusterMetadata metadata = cluster.getLatestMetadata();
+        long remainingSkipCount = cluster.getEventCounts().getOrDefault("write_skip", 0L);
         for (int range = 0; range < metadata.ranges().size(); range++) {
             RangeKeyspace keyspace = new RangeKeyspace(metadata.getLayout(), range);
             List<Machine> holders = findHolders(cluster, metadata, range);
-            List<List<String>> changeLogs = holders.stream()
-                    .map(machine -> listRowChanges(
-                            new ChangeLog(getStore(machine, false), keyspace),
-                            cluster.getEventCounts().containsKey("write_skip")))
+            List<Set<LoggedEntry>> changeLogs = holders.stream()
+                    .map(machine -> listRowChanges(new ChangeLog(getStore(machine, false), keyspace)))
                     .toList();
-            if (changeLogs.stream().distinct().count() > 1) {
-                throw new AssertionError("the change logs of range " + range + " differ on " + holders + ": "
-                        + changeLogs.stream()
-                                .map(changes -> findUnshared(changes, changeLogs))
-                                .toList());
+            List<List<LoggedEntry>> unsharedEntries = changeLogs.stream()
+                    .map(entries -> entries.stream()
+                            .filter(entry -> !changeLogs.stream().allMatch(other -> other.contains(entry)))
+                            .toList())
+                    .toList();
+            // Each injected skip excuses the isMerged flag of one entry in the whole cluster.
+            remainingSkipCount -= unsharedEntries.stream()
+                    .flatMap(List::stream)
+                    .map(LoggedEntry::index)
+                    .distinct()
+                    .count();
+            long variantCount = changeLogs.stream()
+                    .map(entries -> entries.stream()
+                            .map(entry -> List.of(entry.index(), entry.hashWithoutSkip()))
+                            .collect(Collectors.toSet()))
+                    .distinct()
+                    .count();
+            if (remainingSkipCount < 0 || variantCount > 1) {
+                throw new AssertionError(
+                        "the change logs of range " + range + " differ on " + holders + ": " + unsharedEntries);
             }
         }
     }
@@ -183,21 +201,23 @@ public final class StoredRows {
      * Describes each entry that changed rows. Replicas batch differently, so records overlap where an incremental
      * snapshot starts; only copies of an entry that are equal count as one.
      */
-    private static List<String> listRowChanges(ChangeLog changeLog, boolean hasInjectedSkip) {
-        Set<String> changes = new TreeSet<>();
+    private static Set<LoggedEntry> listRowChanges(ChangeLog changeLog) {
+        Set<LoggedEntry> changes = new LinkedHashSet<>();
         try (StoreIterator records = changeLog.openIterator(0, false)) {
             while (records.next()) {
                 ChangeLogRecord record = ChangeLogRecord.decode(records.getValue());
                 for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
                     EntryChanges entry = record.getEntry(index);
                     if (!entry.rowChanges().isEmpty()) {
-                        changes.add("index " + index + " with hash "
-                                + Arrays.hashCode((hasInjectedSkip ? hideHarmlessSkip(entry) : entry).toBytes()));
+                        changes.add(new LoggedEntry(
+                                index,
+                                Arrays.hashCode(entry.toBytes()),
+                                Arrays.hashCode(hideHarmlessSkip(entry).toBytes())));
                     }
                 }
             }
         }
-        return List.copyOf(changes);
+        return changes;
     }
 
     /** An injected skip of an intent that changes no row is no drift. It leaves only another {@code isMerged}. */

@@ -6,6 +6,7 @@ import static io.rangeview.simulation.serializability.TransactionTables.STOP_COU
 import static io.rangeview.simulation.serializability.TransactionTables.TABLE_COUNT;
 
 import io.rangeview.coordinator.Database;
+import io.rangeview.request.Attempt.Confirmation;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
@@ -80,7 +81,6 @@ final class TransactionClients {
     private final Map<Integer, List<RowId>> partitionsByUnseenBatchId = new HashMap<>();
     private final ArrayDeque<Writer> idleWriters = new ArrayDeque<>();
     private final int routeCount;
-    private long meanIntervalNanos = MEAN_INTERVAL_NANOS;
     private boolean isStopped;
     private int stopListReadCount;
 
@@ -94,7 +94,7 @@ final class TransactionClients {
     }
 
     void start() {
-        simulator.schedule(random.nextLong(2 * meanIntervalNanos), () -> {
+        simulator.schedule(random.nextLong(2 * MEAN_INTERVAL_NANOS), () -> {
             if (!isStopped) {
                 // The requests of a burst meet each other's locks.
                 for (int count = random.nextInt(8) == 0 ? 10 : 1; count > 0; count--) {
@@ -103,11 +103,6 @@ final class TransactionClients {
                 start();
             }
         });
-    }
-
-    /** The full rate can write more than a snapshot copies in the simulation's small, delayed chunks. */
-    void reduceRate() {
-        meanIntervalNanos = 10 * MEAN_INTERVAL_NANOS;
     }
 
     void stop() {
@@ -197,9 +192,22 @@ final class TransactionClients {
                 machine,
                 attempt.writes().getFirst().tableId(),
                 attempt.role() + " attempt of " + attempt.transaction(),
-                database -> submitWrites(database, attempt.writes()),
+                database -> submitAttempt(database, attempt),
                 failures -> handleResult(attempt, failures),
                 failure -> handleFailure(attempt, failure));
+    }
+
+    private static CompletableFuture<Map<Integer, ConditionResult>> submitAttempt(Database database, Attempt attempt) {
+        CompletableFuture<Map<Integer, ConditionResult>> result = submitWrites(database, attempt.writes());
+        return attempt.role() == Role.ABANDONED
+                ? result
+                : Clients.answerChallenge(
+                        result,
+                        () -> submitWrites(
+                                database,
+                                attempt.writes().stream()
+                                        .map(write -> write.withConfirmation(Confirmation.AWAITED))
+                                        .toList()));
     }
 
     /** Returns the results of the parts whose conditions failed. */
@@ -265,8 +273,7 @@ final class TransactionClients {
             history.recordAbort(attempt.transaction(), simulator.getNowNanos());
         }
         releaseWriter(attempt);
-        if (kind == RequestException.Kind.OVERLOADED && attempt.transaction().writesPartitionOf(FILLED_PARTITION)) {
-            // A delete of several steps refuses a write that it would remove.
+        if (isRefusedByPendingDelete(failure) && attempt.transaction().writesPartitionOf(FILLED_PARTITION)) {
             return true;
         }
         if (kind == RequestException.Kind.INVALID) {
@@ -294,10 +301,14 @@ final class TransactionClients {
                 "filler rows",
                 database -> database.write(write),
                 _ -> cluster.countEvent("filler_rows"),
-                // As for other writes to this partition, a delete of several steps can refuse it.
-                failure -> (failure.getKind() == RequestException.Kind.OVERLOADED
-                                && failure.getMessage().contains("an earlier delete"))
+                failure -> isRefusedByPendingDelete(failure)
                         || isStalePlan(failure, write.tableId(), write.schemaVersion()));
+    }
+
+    /** A delete of several steps refuses a write that it would remove. {@code LargeDeleteTest} bounds for how long. */
+    private static boolean isRefusedByPendingDelete(RequestException failure) {
+        return failure.getKind() == RequestException.Kind.OVERLOADED
+                && failure.getMessage().contains("an earlier delete");
     }
 
     private void readPartition(Machine machine, Schema schema, RowId partition) {
