@@ -6,6 +6,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Table;
 import io.rangeview.table.changelog.AttemptMark;
 import io.rangeview.table.changelog.WriteId;
@@ -17,9 +18,13 @@ import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.EvictedHashes;
 import io.rangeview.table.recent.RecentHashes;
 import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.Stamp;
 import io.rangeview.table.state.RangeState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,10 +118,15 @@ public record ResendCheck(RangeState state) {
                 && !isBeingApplied(id);
     }
 
-    /** @throws RequestException if the edit changes a value or an expiry */
-    public static void checkUnchanged(PartitionEditor partition) {
+    /** @throws RequestException if the edit changes a value or an expiry, or stores a new timestamp, which a stream would have to show */
+    public void checkUnchanged(PartitionEditor partition) {
+        boolean hasStream = partition.getTable().getStreamId() != ChangeStreams.NO_STREAM
+                && state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_7);
         boolean isChanged = !partition.getUnfinishedDeletes().isEmpty()
-                || partition.getRows().stream().anyMatch(row -> isChanged(row.getOldRow(), row.buildRow()));
+                || partition.getRows().stream()
+                        .anyMatch(row -> isChanged(row.getOldRow(), row.buildRow())
+                                || (hasStream
+                                        && !listTimestamps(row.getOldRow()).equals(listTimestamps(row.buildRow()))));
         if (isChanged) {
             throw RequestException.createEarlierAttempt();
         }
@@ -157,6 +167,14 @@ public record ResendCheck(RangeState state) {
         return !newRow.findChangedColumns(oldRow).isEmpty()
                 || (oldRow.liveness() == null) != (newRow.liveness() == null)
                 || !Arrays.equals(encodeExpiry(oldRow), encodeExpiry(newRow));
+    }
+
+    private static List<Long> listTimestamps(BaseRow row) {
+        return Stream.concat(
+                        Stream.ofNullable(row.liveness()),
+                        row.cells().stream().filter(Cell::isValue).map(Cell::stamp))
+                .map(Stamp::micros)
+                .toList();
     }
 
     private static byte @Nullable [] encodeExpiry(BaseRow row) {

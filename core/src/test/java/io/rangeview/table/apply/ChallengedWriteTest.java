@@ -21,6 +21,7 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -498,6 +499,19 @@ final class ChallengedWriteTest {
         assertThat(write(createArrival(WRITER, NOW_MICROS), NORTH))
                 .as("answer to the first attempt")
                 .isEqualTo(Answer.APPLIED);
+    }
+
+    /** A possible resend is not recorded in the stream, so it must not be acknowledged if it may be a new write. */
+    @ParameterizedTest
+    @CsvSource({"false, -1, APPLIED", "true, -1, CHALLENGED", "true, 0, APPLIED"})
+    void equalValuesBelowEvictedHashesAreChallengedIfAStreamWouldMissThem(
+            boolean hasStream, long storedOffsetMicros, Answer expected) {
+        setTable(ChangeStreams.setEnabled(table, hasStream), EntryFormat.CURRENT);
+        write(createArrival(WRITER, NOW_MICROS + storedOffsetMicros), NORTH);
+        fillHashes(WRITER, NOW_MICROS);
+        resendHash = ResendHash.createHash(WRITER, NOW_MICROS, -1);
+
+        assertThat(write(createArrival(WRITER, NOW_MICROS), NORTH)).isEqualTo(expected);
     }
 
     @Test
