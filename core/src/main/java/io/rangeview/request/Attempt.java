@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence null unless an ordered session has sent it, and {@link FeatureVersions#CORRECTED_APPLY} is active
  * @param earliestMicros 0, or a time before which no node received this or a later write of its client
  * @param mayBeSpeculative whether its driver may send concurrent attempts with this timestamp without declaring it, and {@link FeatureVersions#CORRECTED_APPLY} is active
+ * @param steadyIssueMicros for {@link Declaration#BLOCKING_BATCH}, the cluster time by which it was sent unless its clock has stepped back. 0 if its connection has not measured that clock
  */
 public record Attempt(
         long writerId,
@@ -24,7 +25,8 @@ public record Attempt(
         Confirmation confirmation,
         @Nullable SessionSequence sequence,
         long earliestMicros,
-        boolean mayBeSpeculative) {
+        boolean mayBeSpeculative,
+        long steadyIssueMicros) {
     private static final Declaration[] DECLARATIONS = Declaration.values();
     private static final Confirmation[] CONFIRMATIONS = Confirmation.values();
     private static final int OLD_FLAG = 1;
@@ -32,6 +34,7 @@ public record Attempt(
     private static final int SEQUENCE_FLAG = 4;
     private static final int EARLIEST_FLAG = 8;
     private static final int SPECULATIVE_FLAG = 16;
+    private static final int STEADY_ISSUE_FLAG = 32;
 
     /** What the client has stated about its timestamps. The ordinal is stored. */
     public enum Declaration {
@@ -73,7 +76,7 @@ public record Attempt(
             boolean isOld,
             Confirmation confirmation,
             @Nullable SessionSequence sequence) {
-        this(writerId, sendMicros, declaration, isOld, confirmation, sequence, 0, false);
+        this(writerId, sendMicros, declaration, isOld, confirmation, sequence, 0, false, 0);
     }
 
     public boolean isMonotonic() {
@@ -94,12 +97,28 @@ public record Attempt(
 
     public Attempt withConfirmation(Confirmation newConfirmation) {
         return new Attempt(
-                writerId, sendMicros, declaration, isOld, newConfirmation, sequence, earliestMicros, mayBeSpeculative);
+                writerId,
+                sendMicros,
+                declaration,
+                isOld,
+                newConfirmation,
+                sequence,
+                earliestMicros,
+                mayBeSpeculative,
+                steadyIssueMicros);
     }
 
     public Attempt withEarliestMicros(long newEarliestMicros) {
         return new Attempt(
-                writerId, sendMicros, declaration, isOld, confirmation, sequence, newEarliestMicros, mayBeSpeculative);
+                writerId,
+                sendMicros,
+                declaration,
+                isOld,
+                confirmation,
+                sequence,
+                newEarliestMicros,
+                mayBeSpeculative,
+                steadyIssueMicros);
     }
 
     /** Omits the writer and the time if they are those of the write's timestamp. */
@@ -109,7 +128,8 @@ public record Attempt(
                 | (isDerived ? DERIVED_FLAG : 0)
                 | (sequence == null ? 0 : SEQUENCE_FLAG)
                 | (earliestMicros == 0 ? 0 : EARLIEST_FLAG)
-                | (mayBeSpeculative ? SPECULATIVE_FLAG : 0));
+                | (mayBeSpeculative ? SPECULATIVE_FLAG : 0)
+                | (steadyIssueMicros == 0 ? 0 : STEADY_ISSUE_FLAG));
         writer.writeEnum(declaration).writeEnum(confirmation);
         if (!isDerived) {
             writer.writeLong(writerId).writeLong(sendMicros);
@@ -119,6 +139,9 @@ public record Attempt(
         }
         if (earliestMicros != 0) {
             writer.writeLong(earliestMicros);
+        }
+        if (steadyIssueMicros != 0) {
+            writer.writeLong(steadyIssueMicros);
         }
     }
 
@@ -137,6 +160,7 @@ public record Attempt(
                 confirmation,
                 (flags & SEQUENCE_FLAG) == 0 ? null : SessionSequence.readFrom(reader),
                 (flags & EARLIEST_FLAG) == 0 ? 0 : reader.readLong(),
-                (flags & SPECULATIVE_FLAG) != 0);
+                (flags & SPECULATIVE_FLAG) != 0,
+                (flags & STEADY_ISSUE_FLAG) == 0 ? 0 : reader.readLong());
     }
 }

@@ -105,6 +105,13 @@ final class ClientClock {
         return new IssueTime(issueMicros, computeUncertaintyMicros(issueMicros - timestampMicros));
     }
 
+    /** As {@link #estimateIssueTime}, for any delay. Returns 0 before the first answer, because all requests so far may share a delay. */
+    long estimateSteadyIssueMicros(long timestampMicros, long monotonicMicros, long clusterMicros) {
+        return getMaxAnsweredMicros() != Long.MIN_VALUE
+                ? clusterMicros - estimateDelayMicros(timestampMicros, monotonicMicros)
+                : 0;
+    }
+
     /**
      * On a busy machine, even the least latency of a connection can exceed a whole write on another.
      *
@@ -129,8 +136,11 @@ final class ClientClock {
     }
 
     private boolean hasFallen(long timestampMicros) {
-        return timestampMicros
-                < Math.max(currentWindow.maxAnsweredTimestampMicros, previousWindow.maxAnsweredTimestampMicros);
+        return timestampMicros < getMaxAnsweredMicros();
+    }
+
+    private long getMaxAnsweredMicros() {
+        return Math.max(currentWindow.maxAnsweredTimestampMicros, previousWindow.maxAnsweredTimestampMicros);
     }
 
     private boolean hasPipelined() {

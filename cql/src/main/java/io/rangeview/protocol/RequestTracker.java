@@ -214,19 +214,23 @@ final class RequestTracker {
         // The generator's later writes would lose to a timestamp that the application has set ahead of it.
         boolean isOfGenerator =
                 declaration != Attempt.Declaration.NONE || timestampMicros <= nowMicros + ClusterClock.TOLERANCE_MICROS;
+        if (driver == Driver.GOCQL && payload == null && isApplyCorrected()) {
+            declaration = getBlockingDeclaration(request);
+        }
         Attempt attempt = new Attempt(
                 payload != null && payload.generatorId() != 0 && isOfGenerator
                         ? payload.generatorId()
                         : client.writerId(),
                 sendMicros,
-                driver == Driver.GOCQL && payload == null && isApplyCorrected()
-                        ? getBlockingDeclaration(request)
-                        : declaration,
+                declaration,
                 sendMicros < nowMicros - ClusterClock.TOLERANCE_MICROS,
                 Attempt.Confirmation.NONE,
                 findSequence(payload),
                 0,
-                driver == Driver.NODE && isApplyCorrected());
+                driver == Driver.NODE && isApplyCorrected(),
+                declaration == Attempt.Declaration.BLOCKING_BATCH && clusterMicros.isPresent()
+                        ? clientClock.estimateSteadyIssueMicros(timestampMicros, monotonicMicros, nowMicros)
+                        : 0);
         long requestHash = driver == Driver.PYTHON ? RequestHashes.hashRequest(timestampMicros, request) : 0;
         return client.withOrigin(new RequestOrigin(
                 issueTime,

@@ -392,6 +392,21 @@ final class RequestTrackerTest {
     }
 
     @Test
+    void batchOfGocqlHasASteadyIssueTimeOnceItsConnectionHasAnswered() {
+        tracker = createTracker(Driver.GOCQL);
+        Attempt first =
+                exchange(createRequest("first", nowMicros - SECOND)).origin().attempt();
+        long issueMicros = nowMicros + 1000;
+        nowMicros += SECOND / 2;
+
+        Attempt delayed =
+                exchange(createRequest("second", issueMicros - SECOND)).origin().attempt();
+
+        assertThat(List.of(first.steadyIssueMicros(), delayed.steadyIssueMicros()))
+                .containsExactly(0L, issueMicros);
+    }
+
+    @Test
     void challengeOfGocqlConfirmsOnlyOneRequest() {
         tracker = createTracker(Driver.GOCQL);
         long clientMicros = nowMicros - 30 * SECOND;

@@ -23,7 +23,7 @@ final class SpeculationCheck {
 
     /**
      * @throws RequestException a challenge, if an equal write of the same writer precedes a foreign one that may have taken effect
-     *     after this attempt was sent. For a batch, {@link #isDelayedAttempt} must hold too
+     *     after this attempt was sent. For a batch, {@link #isDelayedAttempt} or {@link #hasGreaterLag} must hold too
      */
     static void checkAttempt(RangeState state, PartitionWrite write, Attempt attempt, RecentWrite incoming) {
         WriteTimestamp timestamp = write.timestamp();
@@ -52,22 +52,33 @@ final class SpeculationCheck {
         // The same, among those that a foreign write may follow.
         long replacedMicros = NO_ATTEMPT;
         boolean hasQueuedReplacement = false;
+        long steadyIssueMicros = attempt.steadyIssueMicros() == 0 ? timestamp.micros() : attempt.steadyIssueMicros();
+        // Whether the attempt lags behind another that was unanswered at its issue, and whether a foreign write may
+        // follow that one.
+        boolean lagsBehindAttempt =
+                mayHaveEvictedAttempt && issueTime.isDelayed() && steadyIssueMicros <= attemptMicros;
+        boolean lagsBehindReplacedAttempt = false;
         for (int index = 0; index < otherWrites.size(); index++) {
             RecentWrite other = otherWrites.get(index);
             boolean isQueued = index >= appliedCount;
             if (isEqualWrite(other, incoming)) {
-                attemptMicros = Math.max(attemptMicros, isQueued ? incoming.proposalMicros() : other.getApplyMicros());
+                long applyMicros = isQueued ? incoming.proposalMicros() : other.getApplyMicros();
+                attemptMicros = Math.max(attemptMicros, applyMicros);
+                lagsBehindAttempt |= steadyIssueMicros <= applyMicros && hasGreaterLag(incoming, other);
             } else if (other.getApplyMicros() >= sendMicros && isReplacement(other, incoming)) {
                 replacedMicros = attemptMicros;
+                lagsBehindReplacedAttempt = lagsBehindAttempt;
                 hasQueuedReplacement |= isQueued;
             }
         }
         if (hasQueuedReplacement) {
             replacedMicros = attemptMicros;
+            lagsBehindReplacedAttempt = lagsBehindAttempt;
         }
         if (replacedMicros != NO_ATTEMPT
                 && (attempt.declaration() == Attempt.Declaration.BLOCKING
-                        || isDelayedAttempt(replacedMicros, recentWrites, timestamp, incoming))) {
+                        || lagsBehindReplacedAttempt
+                        || isDelayedAttempt(replacedMicros, recentWrites, issueTime, incoming))) {
             throw RequestException.createChallenge(
                     "it may be a speculative execution of a write that another client has replaced since");
         }
@@ -76,16 +87,19 @@ final class SpeculationCheck {
     /**
      * Returns whether {@code incoming} was delayed, and sent before an equal write was applied at {@code attemptMicros}. A batch
      * times out only on such evidence. Both estimates are upper bounds of the issue time, so a slow client clock does not pass for a delay.
-     * The client's own time counts only if its connection has shown a delay that the estimate omits.
      */
     private static boolean isDelayedAttempt(
-            long attemptMicros, RecentWrites recentWrites, WriteTimestamp timestamp, RecentWrite incoming) {
-        IssueTime issueTime = timestamp.issueTime();
+            long attemptMicros, RecentWrites recentWrites, IssueTime issueTime, RecentWrite incoming) {
         long maxIssueMicros =
                 Math.min(attemptMicros, incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS);
-        return issueTime.latestMicros() <= maxIssueMicros
-                || (issueTime.isDelayed() && timestamp.micros() <= maxIssueMicros)
-                || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
+        return issueTime.latestMicros() <= maxIssueMicros || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
+    }
+
+    /** The offset of their client's clock cancels out, and so does a step that precedes both writes. */
+    private static boolean hasGreaterLag(RecentWrite incoming, RecentWrite other) {
+        long otherLagMicros = other.proposalMicros() - other.timestampMicros();
+        return incoming.proposalMicros() - incoming.timestampMicros()
+                >= otherLagMicros + OvertakeCheck.MIN_SPECULATION_AGE_MICROS;
     }
 
     private static List<RecentWrite> listQueuedWrites(RangeState state, PartitionWrite write) {

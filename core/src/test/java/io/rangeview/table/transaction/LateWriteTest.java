@@ -546,7 +546,7 @@ final class LateWriteTest {
         long micros = ranges.getNowMicros();
         return WriteTimestamp.ofDriver(micros, CLIENT)
                 .withAttempt(new Attempt(
-                        CLIENT, micros, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE, null, 0, true));
+                        CLIENT, micros, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE, null, 0, true, 0));
     }
 
     private int countDecisionRounds() {

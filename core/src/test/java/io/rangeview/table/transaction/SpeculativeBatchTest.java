@@ -15,6 +15,8 @@ import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SpeculativeBatchTest {
     private static final long CLIENT = 5;
@@ -74,6 +76,41 @@ final class SpeculativeBatchTest {
                 .containsOnly("later");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "300000, true"})
+    void speculationOnANewConnectionOrOfAFastClockReplacesNoWrite(long leadMicros, boolean isMeasured) {
+        long issueMicros = ranges.getNowMicros();
+        ranges.advanceTime(200_000);
+        startBatch(createArrival(issueMicros + leadMicros, isMeasured ? issueMicros : 0), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "later");
+        ranges.deliverAll();
+        ranges.advanceTime(700_000);
+
+        issueMicros += 50_000;
+        startBatch(createArrival(issueMicros + leadMicros, isMeasured ? issueMicros : 0), "first");
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200000, 0, 0", "0, 500000, 150000"})
+    void awaitedBatchIsRepeatedAfterAStepOrWithASlowClockAndADelay(long stepMicros, long lagMicros, long delayMicros) {
+        long issueMicros = ranges.getNowMicros() - stepMicros;
+        startBatch(createArrival(issueMicros - lagMicros, issueMicros), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "other");
+        ranges.deliverAll();
+        issueMicros = ranges.getNowMicros() - stepMicros;
+        ranges.advanceTime(delayMicros);
+
+        CompletableFuture<?> result = startBatch(createArrival(issueMicros - lagMicros, issueMicros), "first");
+        ranges.deliverAll();
+
+        assertThat(result).isCompleted();
+    }
+
     @Test
     void awaitedBatchRepeatsItsValuesBehindAnotherClientsUnfinishedBatch() {
         startBatch(issueTimestamp(CLIENT), "first");
@@ -90,6 +127,23 @@ final class SpeculativeBatchTest {
 
     private CompletableFuture<?> startBatch(WriteTimestamp timestamp, String depot) {
         return ranges.startTransaction(setDepot(0, timestamp, depot), setDepot(1, timestamp, depot));
+    }
+
+    /** Returns a batch of {@link #CLIENT} that arrives now. A connection that has measured its clock shows it as delayed. */
+    private WriteTimestamp createArrival(long micros, long steadyIssueMicros) {
+        return WriteTimestamp.ofDriver(micros, CLIENT)
+                .withIssueTime(new IssueTime(
+                        ranges.getNowMicros(), steadyIssueMicros == 0 ? IssueTime.MIN_UNCERTAINTY_MICROS : 0))
+                .withAttempt(new Attempt(
+                        CLIENT,
+                        micros,
+                        Attempt.Declaration.BLOCKING_BATCH,
+                        false,
+                        Attempt.Confirmation.NONE,
+                        null,
+                        0,
+                        false,
+                        steadyIssueMicros));
     }
 
     private WriteTimestamp issueTimestamp(long client) {
