@@ -3,6 +3,7 @@ package io.rangeview.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
@@ -34,6 +35,8 @@ public final class Directories {
                 channel.truncate(size);
                 pacer.accept(DELETION_STEP_COST_BYTES);
             }
+        } catch (NoSuchFileException _) {
+            // RocksDB deletes its trash files concurrently.
         } catch (IOException exception) {
             throw new StorageException("cannot delete " + file + ": " + exception, exception);
         }
