@@ -3,6 +3,31 @@
 A model that had written none of these changes read each one. It restored the check, replaced it with one as strict, or says here why the present one stays.
 [Two](simulation-checks.md) [earlier](weakened-checks-on-processes.md) reviews cover the older ones.
 
+## The simulation
+
+240 runs with these checks passed, at least 150 of them with `transactions` or `archive`.
+
+| Check | Verdict |
+| --- | --- |
+| A tenth of the transaction load after the faults | **Restored** to the full load, with another change: see below |
+| Change logs that differ in `isMerged` | **Tightened.** An injected skip excused that flag in all intent entries of the run. It now excuses one entry in the whole cluster |
+| The operator repeats a removal | **Tightened.** It repeats only an unacknowledged one. A node that is active after an acknowledged removal fails the run |
+| `Overloaded` behind an earlier delete | **Tightened.** That refusal is [documented](../../docs/cql.md#deletes), so it stays excused. But other writes to that partition were excused for any `Overloaded`, and no longer are. `LargeDeleteTest` requires that a delete of ten steps refuses no write after 200 ms |
+| A challenge of a transaction | **Answered once,** as drivers and the other simulated clients do. It had counted as a refusal in `large_dead_node` seed 8300373. A second challenge still does |
+
+With only the load restored, 4 of about 30 `archive` seeds never recovered: `operations` 9100015, `dead_node` 9100016, `membership` 9100020 and `view_lag` 9100031. In the first, each snapshot of a range took longer than
+the one before: 11, 17, 38 and 85 s. The simulation had divided the chunk size by 1,848, so a copy carried fewer entries a second than the clients wrote. That is the [known limit](../bugs/membership/endless-snapshots.md)
+of a replica whose link is slower than the writes, and the divisor is an injected fault that never ended. It now ends if the recovery has not finished 5 s after its start, and the load and the timeout of three minutes stay.
+All four seeds then recovered, within 2 to 39 s. The divisor ended in 11 of the 240 runs. No check requires a recovery with divided chunks in those runs any more.
+
+## `chaos`
+
+| Check | Verdict |
+| --- | --- |
+| Files of unfinished range copies | **Restored.** They are damaged again. If nothing else is, the node must set no store aside, which an installed copy would cause. With `range_store_min_size=1k`, two of six rounds damaged only copies, and passed |
+| `view/salvaged` counts as a replaced store | **Right,** because a node writes it only after it has removed damaged files. **Tightened:** on a node without such damage it now fails the round, as a store that was set aside does |
+| Damaged view blobs need no new store | **Right.** A flipped bit may be in a value that no row refers to, so no detection can be required. The round checks all reads, requires that the store stays, and ends with a dry run without drift. `DamagedStoreTest` counts the detections |
+
 ## Scripted tests
 
 | Check | Verdict |
@@ -38,7 +63,7 @@ These stay as they are, and are narrower than before. None was run for this revi
 | `SpeculativeBatchTest` | **It was weaker.** a9436019 delayed the speculative execution by 60 ms. Without that delay it replaces the later batch, so that case is back as an expected failure |
 | `ChangeStreamTest` | **As strict about wrong answers.** An expected failure required all deletes of a table that is released early. Its successor accepts their loss, but requires that the cursor expires |
 | `CutSelectorTest` | **Stricter about the rows:** no later transaction is selected. It accepts a new refusal, which `StalledBatchRestoreTest.restoresTimeOfWriteThatWaitsForLaterBatchBesideStalledPart` now shows as an expected failure |
-| `SlowClientTest` | **As strict.** Its results fell from 63 to 35 MiB with the largest that the node sends. That refusal is an expected failure in `LoneRequestMemoryTest` |
+| `SlowClientTest` | **Weaker in one case, which cannot be restored.** Its unread result fell from 63 to 35 MiB with the largest that the node sends. The test of a small read beside it now also passes if unsent bytes count in `LARGE_RESULTS` again, because they no longer overdraw that account. It needs 63 MiB again once `LoneRequestMemoryTest` passes. The test of the eviction still fails without its guard |
 | `keepsIndexesExact` | **As strict.** The first seed keeps all its checks. Only the requirement that it creates an index moved to a second seed |
 | `DriftDetectorTest` | **Stricter.** Five voters need two matches instead of one |
 | `ResumedRestoreTest` | **Unchanged** since it was added |
