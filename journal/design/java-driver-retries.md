@@ -51,6 +51,21 @@ and the driver's other retries remain.
 Announcing a stopping node as removed makes drivers leave it, but one that misses the
 later event never returns.
 
+A resend after `Unprepared` comes to the same node, which now [restores its first timestamp](../bugs/write-order/resend-takes-new-timestamp.md).
+
+## Only for sessions that pipeline
+
+A second prototype answered `WriteTimeout` instead of `Unavailable` only if one of the session's last 1,000 writes on that node had overlapped another to its partition. One of three nodes was cut off for 10 s of a 16 s run.
+
+| Stock Java session | With `Unavailable` | Prototype |
+| --- | --- | --- |
+| Pipelined pairs, in bursts of 100 | 528 of 4,700 reversed, 63 failed | None of 4,500 reversed, 1,371 failed |
+| One pair each 20 ms | 116 of 951 reversed, 5 failed | None of 901 reversed, 241 failed |
+| 4 threads that await writes to their own rows | 1 of 4,005 failed | None of 4,185 |
+| 8 threads that await writes to 4 shared rows | 7 of 12,000 failed | **3,725 of 14,628** |
+
+It was not kept. Threads that share rows look like a pipeline, and get right answers and a working failover today.
+
 ## Tests
 
 `RetriedWriteOrderTest`, of which `retryAfterUnavailableStaysBeforeTheNextWrite` is expected to fail, and

@@ -92,6 +92,13 @@ The generator's id is the writer, because two processes can be given one `CLIENT
 - Two late attempts of a text statement with one timestamp look like a challenge and its answer, if the second reaches the node after the first was answered.
 - The conditions among evicted writes are known only for the whole range. So a declared retry that meets its client's later value after 2,048 other rows is `Invalid` if any of those had a condition.
 
+Fixes for the first two were built and run once on three nodes. Neither was kept.
+
+| Prototype | Result |
+| --- | --- |
+| Challenge a Java write that repeats an earlier one, if its timestamp precedes the truncation | A clock that was 1 s slow truncated and refilled a table. 110 of 160 pipelined pairs failed, and awaited writes timed out within 82, against none of either before. The likely cause of the timeouts is that a challenge from before the previous truncation confirms the request |
+| Python's answer must echo a consistency level | The default policy confirmed 20 of 20 writes. Without retries, the documented resend confirmed none, against 20 before |
+
 ## The time windows that remain
 
 Each was set to zero or made endless, and the unit tests were run. None could be deleted: a challenge needs a reason to ask, stock drivers declare no delay, and entries of format 4 keep their outcomes.

@@ -125,7 +125,7 @@ One signal is untried: an address with a single control connection in the whole 
 
 ### Wrong answers
 
-None of these refusals was built in this form. A second model's [verdicts](#a-second-models-verdicts) follow.
+A second model's [verdicts](#a-second-models-verdicts) follow, and then the [prototypes](#prototypes-of-those-fixes).
 
 | Case | First history | Second history | What a fix must refuse |
 | --- | --- | --- | --- |
@@ -137,7 +137,7 @@ None of these refusals was built in this form. A second model's [verdicts](#a-se
 
 - A range delete that is itself late shares a row with every write of its partition.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
-- Without the jar, a write with an evicted overtake is still placed by times, and challenged. If that overtake has changed only other cells, the write can follow a foreign one: 1 of 1,200 histories with lists and evictions.
+- Without the jar, a logged batch can follow a foreign write if its [evicted overtake](../bugs/write-order/evicted-overtake-in-other-cells.md) has changed only other cells.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.
 
 ### A second model's verdicts
@@ -154,3 +154,18 @@ It wrote none of these rules, and checked them by reasoning. An argument holds i
 | Tombstones after 10 days | **Only a cost.** The inputs differ, and the range has discarded the difference | Keep the highest purged timestamp and a filter of the purged keys, and refuse only an older write that matches |
 
 `OvertakenWriteTest` has expected failures for conditional order, the read and the step, and `ExpiryTest` for the tombstone.
+
+### Prototypes of those fixes
+
+Each ran with the stock Java driver on three nodes that shared four cores with it, once, and the loads for 4 or 5 s. None was kept, because each refuses awaited writes or plain pipelines, or leaves the wrong answer.
+
+| Case | Prototype | Wrong: before; after | Newly refused |
+| --- | --- | --- | --- |
+| Pipelined pairs with `IF EXISTS` | Refuse the overtaken write | 1,696 of 5,110; 0 | 31% of the pairs. Of 8 threads that await their writes to 4 rows: 638 of 6,037 with `IF EXISTS`, and 147 of 4,997 attempts to take a lock |
+| | That, with the jar's merge by the estimated issue time | The same; 0 | No pair and no `IF EXISTS`, but 154 of 5,439 attempts to take a lock. The [earlier merge](overtaken-writes.md#still-open) by that estimate lost conditional writes after a step |
+| | Only the merge, if the write arrived before its overtake was proposed | 31%; 15% | None |
+| A step of 30 ms between awaited writes | Take the arrival for the issue time | 60 of 60; 0 | Those 60. With the default generator, 362 of 5,968 writes of 16 threads on 4 rows, and 225 of 2,512 pipelined pairs |
+| A read between the writes | Each read leaves a mark in the log, emulated by a failing condition | 428 of 8,878 reads saw the later write alone; the earlier one is then refused | 214 of 4,897 pairs without conditions. It does not cover view reads |
+| A purged tombstone, with a lifetime of 2 s | 4,096 hashed maxima of purged timestamps for each table in each of 8 ranges | All 1,000 replays were refused | Old timestamps for rows that never existed: 12 of 500 after 1,000 purged rows, and 471 of 500 after 100,000 |
+
+Untried for conditional order: merging if the overtake was still uncommitted when the late write was proposed.
