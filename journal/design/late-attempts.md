@@ -96,7 +96,7 @@ Fixes for the first two were built and run once on three nodes. Neither was kept
 
 | Prototype | Result |
 | --- | --- |
-| Challenge a Java write that repeats an earlier one, if its timestamp precedes the truncation | A clock that was 1 s slow truncated and refilled a table. 110 of 160 pipelined pairs failed, and awaited writes timed out within 82, against none of either before. The likely cause of the timeouts is that a challenge from before the previous truncation confirms the request |
+| Challenge a Java write that repeats an earlier one, if its timestamp precedes the truncation | A clock that was 1 s slow truncated and refilled a table. 110 of 160 pipelined pairs failed, as did 2 of the first 82 awaited writes, against none before. The likely cause of the timeouts is that a challenge from before the previous truncation confirms the request |
 | Python's answer must echo a consistency level | The default policy confirmed 20 of 20 writes. Without retries, the documented resend confirmed none, against 20 before |
 
 ## The time windows that remain
