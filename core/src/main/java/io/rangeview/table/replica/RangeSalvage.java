@@ -66,6 +66,7 @@ public final class RangeSalvage {
         copyStateRecord(StateRecord.DRIFTED_TABLES);
         copyStateRecord(StateRecord.PENDING_DRIFT_REPORT);
         copyStateRecord(StateRecord.VERIFIED_INDEX);
+        copyStateRecord(StateRecord.MERGED_INDEX);
         byte[] checkpoint = readStateRecord(source, StateRecord.CHECKPOINT);
         byte[] encodedSchema = copyStateRecord(StateRecord.SCHEMA);
         if (checkpoint != null && encodedSchema != null) {

@@ -10,12 +10,19 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.simulation.SimulatedProcess;
+import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.RangeBounds;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.replica.RangeSalvage;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +105,48 @@ final class TrimmedSurvivorTest {
         assertThat(listFailedReads(cluster, survivor, DRIVER_VIEW))
                 .as("failed view reads")
                 .isEmpty();
+    }
+
+    @Test
+    void servesViewReadsAfterASalvage() {
+        writeBeyondChangeLogSize();
+        SimulatedStore store = survivor.getDisk().getBaseStore();
+        store.flush();
+        survivor.stop();
+        StoreReader source = store.copy();
+        WriteSet deletion = new WriteSet();
+        for (Family family : Family.values()) {
+            deletion.deleteRange(family, new byte[0], RangeBounds.getEndOfKeys());
+        }
+        store.write(deletion);
+        assertThat(new RangeSalvage(source, store::write, new RangeKeyspace(new RangeLayout(1), 0)).copyRange())
+                .isTrue();
+        store.flush();
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        crashOtherReplicas();
+
+        assertThat(listFailedReads(cluster, survivor, DRIVER_VIEW)).isEmpty();
+    }
+
+    @Test
+    void servesViewReadsAfterASnapshotACrashAndOneComparison() {
+        survivor.stop();
+        for (int round = 0; round < 40; round++) {
+            cluster.writeRows(replicas.getFirst(), 4, 1, 4000);
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        survivor.crash();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        crashOtherReplicas();
+
+        assertThat(listFailedReads(cluster, survivor, DRIVER_VIEW)).isEmpty();
     }
 
     private void writeBeyondChangeLogSize() {
