@@ -11,7 +11,6 @@ import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.NodeConfiguration;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -132,7 +131,6 @@ class AddressChangeIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[log of the restarted peer]")
     void peerThatRestartsWithoutDnsAcceptsANodeThatItHasVerifiedBefore() throws Exception {
         List<Integer> nodeNumbers = List.of(1, 2);
         for (int number : nodeNumbers) {

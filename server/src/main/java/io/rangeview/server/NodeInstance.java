@@ -36,6 +36,7 @@ import io.rangeview.server.directory.FeatureVersionFile;
 import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.server.directory.OriginalCluster;
+import io.rangeview.server.directory.PeerNameResolver;
 import io.rangeview.server.directory.PeerRecord;
 import io.rangeview.server.directory.RangeStoreSalvage;
 import io.rangeview.server.directory.ReadErrorCheck;
@@ -251,7 +252,8 @@ final class NodeInstance {
                 SocketProvider.selectFastest(),
                 failStop);
         openResources.push(() -> shutDownRuntime(runtime));
-        InternodeServer internodeServer = bindInternodeServer(runtime, security, hasNameMoved);
+        InternodeServer internodeServer =
+                bindInternodeServer(runtime, security, hasNameMoved, new PeerNameResolver(directory));
         checkPortIsFree("admin_port", configuration.adminPort());
         checkPortIsFree("cql_port", configuration.cqlPort());
 
@@ -425,7 +427,10 @@ final class NodeInstance {
     }
 
     private InternodeServer bindInternodeServer(
-            NettyRuntime runtime, @Nullable NodeSecurity security, boolean hasNameMoved) {
+            NettyRuntime runtime,
+            @Nullable NodeSecurity security,
+            boolean hasNameMoved,
+            PeerNameResolver nameResolver) {
         InetSocketAddress address = configuration.getInternodeAddress();
         TransportOptions options = new TransportOptions(
                 clusterIdentity.clusterId(),
@@ -434,7 +439,8 @@ final class NodeInstance {
                 security == null ? null : security.internode(),
                 () -> featureVersions.withoutVersionsBefore(activeFeatureVersion.getAsInt()),
                 configuration.listenAddress(),
-                hasNameMoved ? configuration.hostName() : "");
+                hasNameMoved ? configuration.hostName() : "",
+                nameResolver::resolveName);
         InternodeServer server = new InternodeServer(runtime, options);
         try {
             server.bindPort();

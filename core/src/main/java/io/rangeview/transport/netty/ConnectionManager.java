@@ -67,7 +67,7 @@ final class ConnectionManager implements Connection.Listener {
                 options.listenAddress(),
                 FeatureVersions.SUPPORTED,
                 options.claimedName());
-        this.nameVerifier = new NameVerifier(loop);
+        this.nameVerifier = new NameVerifier(loop, options.nameResolver());
         this.sendBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount());
         this.bulkBudget = new SendBudget(options.maxQueuedBytes() / runtime.shardCount() / 2);
         this.dialer = new Dialer(loop, options, preamble, this::isConnectionNeeded, this::continueOutgoingHandshake);

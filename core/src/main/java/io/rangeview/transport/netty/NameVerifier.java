@@ -1,11 +1,11 @@
 package io.rangeview.transport.netty;
 
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +16,7 @@ final class NameVerifier {
     private static final int MAX_NAME_COUNT = 4096;
 
     private final Executor loop;
+    private final Function<String, List<InetAddress>> resolver;
     private final SequencedMap<String, Lookup> lookupsByName = new LinkedHashMap<>();
 
     private static final class Lookup {
@@ -23,12 +24,13 @@ final class NameVerifier {
         private boolean isRunning;
     }
 
-    NameVerifier(Executor loop) {
+    NameVerifier(Executor loop, Function<String, List<InetAddress>> resolver) {
+        this.resolver = resolver;
         this.loop = loop;
     }
 
     /**
-     * Returns the addresses of the last successful lookup of {@code name}, or null before the first has ended. It starts another lookup
+     * Returns the addresses of the last lookup of {@code name}, or null before the first has ended. It starts another lookup
      * for the next attempt to connect, because an event loop must not wait for one.
      */
     @Nullable
@@ -40,23 +42,13 @@ final class NameVerifier {
         if (!lookup.isRunning) {
             lookup.isRunning = true;
             Thread.ofPlatform().name("dns-lookup").daemon().start(() -> {
-                List<InetAddress> addresses = resolveName(name);
+                List<InetAddress> addresses = resolver.apply(name);
                 loop.execute(() -> {
                     lookup.isRunning = false;
-                    if (!addresses.isEmpty() || lookup.addresses == null) {
-                        lookup.addresses = addresses;
-                    }
+                    lookup.addresses = addresses;
                 });
             });
         }
         return lookup.addresses;
-    }
-
-    private static List<InetAddress> resolveName(String name) {
-        try {
-            return List.of(InetAddress.getAllByName(name));
-        } catch (UnknownHostException _) {
-            return List.of();
-        }
     }
 }

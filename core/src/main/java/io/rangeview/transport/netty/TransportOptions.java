@@ -4,7 +4,9 @@ import io.netty.handler.ssl.SslContext;
 import io.rangeview.codec.FeatureVersions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param bindAddress the local address of the port and of outgoing connections; may be the wildcard address
  * @param claimedName the DNS name that a peer must resolve to {@code listenAddress} before it accepts the node. Empty if the node is
  *     at the address that its data directory records
+ * @param nameResolver returns the addresses of a name that a peer claims, or none. It may block
  */
 public record TransportOptions(
         UUID clusterId,
@@ -26,7 +29,8 @@ public record TransportOptions(
         @Nullable TlsContexts tls,
         Supplier<FeatureVersions> featureVersions,
         InetAddress bindAddress,
-        String claimedName) {
+        String claimedName,
+        Function<String, List<InetAddress>> nameResolver) {
     public TransportOptions(
             UUID clusterId, InetSocketAddress listenAddress, long maxQueuedBytes, @Nullable TlsContexts tls) {
         this(
@@ -36,7 +40,8 @@ public record TransportOptions(
                 tls,
                 () -> FeatureVersions.SUPPORTED,
                 listenAddress.getAddress(),
-                "");
+                "",
+                _ -> List.of());
     }
 
     /** Mutual TLS: both contexts present the node's certificate and require one from the peer. */
