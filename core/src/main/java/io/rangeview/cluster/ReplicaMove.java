@@ -13,7 +13,7 @@ import java.util.List;
  * PROMOTING     -> COPYING_VIEWS  the same, if {@link #promotesBeforeViews}
  * PROMOTING     -> ABORTING       the planner cancels; the target may already be a voter, so it keeps its data
  * ABORTING      -> (ended)        the range's leader reports that the original voters are committed again
- * COPYING_VIEWS -> (ended)        the target reports that its views are ready, or the planner finds it down or leaving
+ * COPYING_VIEWS -> (ended)        the target reports that its views are ready, or the planner finds it down or leaving, or the range with one live replica
  * </pre>
  *
  * @param sourceId the voter that the target replaces, or {@code ShardRuntime.NO_NODE} if the range grows

@@ -204,7 +204,8 @@ final class MetadataLeader {
                         nowNanos)
                 .classifyDownNodes(
                         transport::isReachable,
-                        nodeId -> observations.isAvailableToMajority(nodeId, voterIds, nowNanos));
+                        nodeId -> observations.isAvailableToMajority(nodeId, voterIds, nowNanos),
+                        (firstId, secondId) -> observations.isLinkBroken(firstId, secondId, nowNanos));
     }
 
     private void proposeQueuedBatches() {

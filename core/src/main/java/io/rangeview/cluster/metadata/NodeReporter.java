@@ -84,7 +84,7 @@ final class NodeReporter {
         }
         long nodeId = report.info().id();
         RaftGroup group = replica.getGroup();
-        if (group != null && group.getMembership().isVoter(nodeId)) {
+        if (group != null && group.getMembership().isMember(nodeId)) {
             replica.getVoterObservations().recordObservation(nodeId, report.unavailableIds(), runtime.getNowNanos());
         }
         // Only the leader ends a leave, since it would declare a node that it cannot reach dead again.

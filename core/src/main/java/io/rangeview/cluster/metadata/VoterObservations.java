@@ -3,10 +3,11 @@ package io.rangeview.cluster.metadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The members that each metadata voter has recently reported as unavailable. They tell a broken link from a dead node. Not thread-safe. */
+/** The members that each voter or learner of the metadata group has recently reported as unavailable. They tell a broken link from a dead node. Not thread-safe. */
 final class VoterObservations {
     /** Three intervals of {@link NodeReporter}. */
     private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -28,6 +29,14 @@ final class VoterObservations {
                 })
                 .count();
         return observerCount > 0 && observerCount + (voterIds.contains(nodeId) ? 1 : 0) > voterIds.size() / 2;
+    }
+
+    /** Returns whether either node has recently reported the other as unavailable. */
+    boolean isLinkBroken(long firstId, long secondId, long nowNanos) {
+        return Objects.requireNonNullElse(findUnavailableIds(firstId, nowNanos), List.of())
+                        .contains(secondId)
+                || Objects.requireNonNullElse(findUnavailableIds(secondId, nowNanos), List.of())
+                        .contains(firstId);
     }
 
     /** Returns null if the voter has not reported recently. */

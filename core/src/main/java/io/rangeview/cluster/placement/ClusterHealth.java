@@ -4,6 +4,7 @@ import io.rangeview.cluster.DiskUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.LongPredicate;
  * @param stalledNodeIds the members that are down only because their disk is stalled
  * @param partitionedNodeIds the members that are down for the leader, and that a majority of the metadata voters reaches
  * @param fullNodeIds the members that have had no space for copies for {@code node_down_timeout}, and are still nearly full
+ * @param isLinkBroken tests the ids of two members
  */
 public record ClusterHealth(
         Map<Long, Duration> downDurations,
@@ -22,13 +24,15 @@ public record ClusterHealth(
         Map<Long, DiskUsage> diskUsages,
         List<Long> stalledNodeIds,
         List<Long> partitionedNodeIds,
-        List<Long> fullNodeIds) {
+        List<Long> fullNodeIds,
+        BiPredicate<Long, Long> isLinkBroken) {
     public ClusterHealth(Map<Long, Duration> downDurations, List<Long> deadNodeIds, Map<Long, DiskUsage> diskUsages) {
-        this(downDurations, deadNodeIds, diskUsages, List.of(), List.of(), List.of());
+        this(downDurations, deadNodeIds, diskUsages, List.of(), List.of(), List.of(), (_, _) -> false);
     }
 
-    /** Returns this health with its stalled and partitioned members. A partitioned member is not dead. */
-    public ClusterHealth classifyDownNodes(LongPredicate isReachable, LongPredicate isAvailableToMajority) {
+    /** Returns this health with its stalled and partitioned members, and its broken links. A partitioned member is not dead. */
+    public ClusterHealth classifyDownNodes(
+            LongPredicate isReachable, LongPredicate isAvailableToMajority, BiPredicate<Long, Long> isLinkBroken) {
         List<Long> stalledIds =
                 downDurations.keySet().stream().filter(isReachable::test).toList();
         List<Long> partitionedIds = downDurations.keySet().stream()
@@ -37,7 +41,8 @@ public record ClusterHealth(
         List<Long> deadIds = deadNodeIds.stream()
                 .filter(nodeId -> !partitionedIds.contains(nodeId))
                 .toList();
-        return new ClusterHealth(downDurations, deadIds, diskUsages, stalledIds, partitionedIds, fullNodeIds);
+        return new ClusterHealth(
+                downDurations, deadIds, diskUsages, stalledIds, partitionedIds, fullNodeIds, isLinkBroken);
     }
 
     public boolean isLive(long nodeId) {

@@ -93,7 +93,8 @@ public final class FailureDetector {
                 new TreeMap<>(diskUsages),
                 List.of(),
                 List.of(),
-                observeDisks(diskUsages, nowNanos));
+                observeDisks(diskUsages, nowNanos),
+                (_, _) -> false);
     }
 
     /** Returns {@link ClusterHealth#fullNodeIds}. A node stays among them until it has room to catch up. */

@@ -152,11 +152,21 @@ final class MovePlanner {
                 - (placement.getVoters().size() / 2 + 1);
     }
 
-    /** Returns whether the range has witnesses, and all its replicas but one have been down for {@code duration}. */
+    /**
+     * Returns whether the range has witnesses, and all its replicas but one have been down for {@code duration}. Two without a link count as
+     * one beside a dead third, because a write needs both.
+     */
     private boolean hasSingleCopy(RangePlacement placement, Duration duration) {
-        return !placement.witnesses().isEmpty()
-                && listDownReplicas(placement, duration).size()
-                        == placement.replicas().size() - 1;
+        if (placement.witnesses().isEmpty()) {
+            return false;
+        }
+        List<Long> downIds = listDownReplicas(placement, duration);
+        if (downIds.size() == placement.replicas().size() - 1) {
+            return true;
+        }
+        List<Long> upIds = new ArrayList<>(placement.replicas());
+        upIds.removeAll(listDownReplicas(placement, Duration.ZERO));
+        return !downIds.isEmpty() && upIds.size() == 2 && health.isLinkBroken().test(upIds.getFirst(), upIds.getLast());
     }
 
     private List<Long> listDownReplicas(RangePlacement placement, Duration duration) {
@@ -178,7 +188,8 @@ final class MovePlanner {
             return !RangePlacement.isMajority(placement.getVotersAfterMove(), health::isLive);
         }
         if (move.step() != ReplicaMove.Step.COPYING) {
-            return false;
+            // The target goes on copying its views, beside the move that restores the range's writes.
+            return move.step() == ReplicaMove.Step.COPYING_VIEWS && hasSingleCopy(placement, MAX_SINGLE_COPY_DURATION);
         }
         if (hasSingleCopy(placement, Duration.ZERO)
                 && placement.replicas().contains(move.sourceId())

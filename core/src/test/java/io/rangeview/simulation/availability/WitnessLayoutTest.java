@@ -16,6 +16,7 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.repair.DriftInjector;
@@ -244,6 +245,52 @@ final class WitnessLayoutTest {
         voters.subList(0, 2).forEach(Machine::start);
 
         assertHealsWithUpdate();
+    }
+
+    @Test
+    void secondCopyDoesNotWaitForTheViewsOfAnEarlierMove() {
+        List<Long> spareIds =
+                spareMachines.stream().map(ClusterFixtures::getNodeId).toList();
+        cluster.getCluster()
+                .getNetwork()
+                .setFilter((_, receiverId, channel, _) ->
+                        List.of(Channel.PEER_COPY, Channel.FEED_SOURCE, Channel.FEED_SUBSCRIBER)
+                                        .contains(channel)
+                                && spareIds.contains(receiverId));
+        voters.getFirst().retire();
+        cluster.runFor(Duration.ofSeconds(50));
+        cluster.waitUntil(
+                "the first copy awaits its views",
+                () -> getPlacement().move() != null && getPlacement().move().step() == ReplicaMove.Step.COPYING_VIEWS);
+        Machine firstTarget = findMachine(cluster, getPlacement().move().targetId());
+        cluster.runFor(Duration.ofSeconds(5));
+
+        voters.subList(1, 3).forEach(Machine::crash);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(isSuccessful(cluster, startUpdate(firstTarget)))
+                .as("write beside two dead replicas")
+                .isTrue();
+        dropRaftMessagesTo();
+        cluster.runFor(Duration.ofMinutes(6)); // A peer copy waits five minutes for its peers.
+        assertThat(cluster.listStoredRows(firstTarget, DRIVER_VIEW)).hasSize(ROW_COUNT);
+        assertViewReadsSucceedFor(firstTarget, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 2", "1, 2, 0", "0, 2, 1"})
+    void secondCopyStartsIfTheTwoLiveReplicasHaveNoLink(int firstSlot, int secondSlot, int deadSlot) {
+        voters.get(deadSlot).retire();
+        cluster.getCluster()
+                .getNetwork()
+                .partition(
+                        List.of(voters.get(firstSlot).getAddress()),
+                        List.of(voters.get(secondSlot).getAddress()));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(isSuccessful(cluster, startUpdate(voters.get(3))))
+                .as("write beside a broken link")
+                .isTrue();
     }
 
     @Test
