@@ -52,7 +52,8 @@ class ReplicationIT {
 
             parcels.assertRowsEqualModel();
             ClusterStatus status = cluster.createClient().waitUntilHealthy(ProcessCluster.TIMEOUT);
-            assertThat(status.replication()).isEqualTo(new ClusterStatus.Replication(3, 2, 0, 2));
+            // Five nodes remain, so a range that lost two replicas would have no node for its second copy.
+            assertThat(status.replication()).isEqualTo(new ClusterStatus.Replication(3, 2, 0, 1));
             for (int id = 0; id < ROW_COUNT; id++) {
                 parcels.updateDriver(id, id % 7);
             }
@@ -80,6 +81,16 @@ class ReplicationIT {
                             .assertSuccess()
                             .output())
                     .containsPattern("site3 .* NOT tolerated . yes");
+        }
+    }
+
+    @Test
+    void changeToThreeReplicasEndsOnOneNode() throws Exception {
+        try (var cluster = ProcessCluster.startCluster("sole-node-layout", 1, 4)) {
+            assertThat(cluster.runCommand("replication", "--replicas", 3, "--witnesses", 0)
+                            .assertSuccess()
+                            .output())
+                    .contains("Each range keeps 3 replicas (4 do not yet)");
         }
     }
 }

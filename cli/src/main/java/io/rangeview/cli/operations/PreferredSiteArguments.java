@@ -6,6 +6,7 @@ import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.console.Poller;
 import io.rangeview.cluster.ReplicaLayout;
+import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,7 +26,8 @@ final class PreferredSiteArguments {
     boolean isCleared;
 
     /** Sets or clears the preference. If {@code shouldWait}, returns once the site leads every range of which it has a live view replica. */
-    void changePreferredSite(ClusterClient client, boolean shouldWait) throws InterruptedException {
+    void changePreferredSite(ClusterClient client, boolean shouldWait, PrintWriter errorOutput)
+            throws InterruptedException {
         long metadataVersion = client.connectToLiveNode().setPreferredSite(site).metadataVersion();
         ClusterStatus finalStatus = client.waitForStatus("the leaders have moved", Poller.NO_TIMEOUT, status -> {
             if (status.metadataVersion() < metadataVersion) {
@@ -36,6 +38,14 @@ final class PreferredSiteArguments {
         if (!isCleared && !isPreferred(finalStatus)) {
             throw new CommandException("another command has changed the preferred site");
         }
+        Set<String> addresses = listLiveAddresses(finalStatus);
+        long foreignCount = finalStatus.ranges().stream()
+                .filter(range -> !hasViewReplicaAt(range, addresses))
+                .count();
+        if (!isCleared && foreignCount > 0) {
+            errorOutput.println(foreignCount + " of " + finalStatus.ranges().size()
+                    + " ranges have no live view replica in site " + site + ", and are led from another site.");
+        }
     }
 
     private boolean isPreferred(ClusterStatus status) {
@@ -43,16 +53,22 @@ final class PreferredSiteArguments {
                 .anyMatch(summary -> summary.preferred() && summary.name().equals(site));
     }
 
-    private Optional<String> describeRemainingWork(ClusterStatus status) {
-        Set<String> addresses = status.nodes().stream()
+    private Set<String> listLiveAddresses(ClusterStatus status) {
+        return status.nodes().stream()
                 .filter(node -> node.site().equals(site) && node.live())
                 .map(NodeSummary::address)
                 .collect(Collectors.toSet());
+    }
+
+    private static boolean hasViewReplicaAt(ClusterStatus.RangeSummary range, Set<String> addresses) {
+        return range.replicas().stream().limit(ReplicaLayout.VIEW_SLOT_COUNT).anyMatch(addresses::contains);
+    }
+
+    private Optional<String> describeRemainingWork(ClusterStatus status) {
+        Set<String> addresses = listLiveAddresses(status);
         long remainingCount = status.ranges().stream()
                 .filter(range -> !addresses.contains(range.leader()))
-                .filter(range -> range.replicas().stream()
-                        .limit(ReplicaLayout.VIEW_SLOT_COUNT)
-                        .anyMatch(addresses::contains))
+                .filter(range -> hasViewReplicaAt(range, addresses))
                 .count();
         return remainingCount == 0
                 ? Optional.empty()

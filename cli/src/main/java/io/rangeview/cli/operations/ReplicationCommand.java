@@ -79,7 +79,7 @@ public final class ReplicationCommand extends BaseCommand {
         }
         ClusterClient client = connection.createClusterClient();
         if (siteArguments != null) {
-            siteArguments.changePreferredSite(client, !isWaitSkipped);
+            siteArguments.changePreferredSite(client, !isWaitSkipped, getErrorOutput());
         }
         ClusterStatus status = changesLayout ? changeLayout(client) : client.getStatus();
         Replication replication = status.replication();
@@ -113,11 +113,25 @@ public final class ReplicationCommand extends BaseCommand {
 
     private Optional<String> describeRemainingWork(ClusterStatus status, ReplicaLayout layout) {
         Replication replication = status.replication();
-        if (isWaitSkipped || !replication.getLayout().equals(layout) || replication.unfinishedRangeCount() == 0) {
+        if (isWaitSkipped
+                || !replication.getLayout().equals(layout)
+                || replication.unfinishedRangeCount() == 0
+                || hasReplicaOnEveryLiveNode(status, layout)) {
             return Optional.empty();
         }
         return Optional.of(replication.unfinishedRangeCount() + " of "
                 + status.ranges().size() + " ranges remain" + describeStall(status, layout));
+    }
+
+    /** Three replicas need no three nodes, as after the loss of a majority: their ranges grow with the cluster. */
+    private static boolean hasReplicaOnEveryLiveNode(ClusterStatus status, ReplicaLayout layout) {
+        long liveNodeCount =
+                status.nodes().stream().filter(ClusterStatus.NodeSummary::live).count();
+        return layout.equals(ReplicaLayout.THREE_REPLICAS)
+                && status.ranges().stream()
+                        .allMatch(range -> range.liveReplicas().size() == liveNodeCount
+                                && range.replicas().size() <= layout.replicaCount()
+                                && range.witnesses().isEmpty());
     }
 
     private static String describeStall(ClusterStatus status, ReplicaLayout layout) {

@@ -3,6 +3,8 @@ package io.rangeview.admin.service;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.Member;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.schema.Table;
@@ -13,29 +15,57 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * How many further nodes, in the worst choice, may fail at once before a range loses its majority or its last readable view replica.
+ * How many further nodes, in the worst choice, may fail at once before a range loses its majority or its last readable view replica,
+ * or is left with one replica beside its witnesses and no node for a second.
  * Only a report counts as evidence.
  */
 final class FailureTolerance {
+    private static final int MIN_WRITABLE_REPLICA_COUNT = 2;
+
     private FailureTolerance() {}
 
     /** @param builtViews the views that must stay readable */
     static int countToleratedFailures(
             ClusterMetadata metadata, Map<Long, NodeStatus> statuses, List<Table> builtViews) {
-        return Math.max(0, computeMargin(metadata, statuses, builtViews));
+        Set<Long> receiverIds = metadata.members().stream()
+                .filter(Member::isActive)
+                .map(Member::getId)
+                .filter(nodeId -> statuses.containsKey(nodeId) && canStoreEntries(statuses.get(nodeId)))
+                .collect(Collectors.toSet());
+        return Math.max(0, computeMargin(metadata, statuses, builtViews, receiverIds));
     }
 
-    /** As {@link #countToleratedFailures}, but negative if the nodes in {@code statuses} cannot serve all requests. */
-    static int computeMargin(ClusterMetadata metadata, Map<Long, NodeStatus> statuses, List<Table> builtViews) {
+    /** Returns whether the nodes in {@code statuses} can serve all requests without copying a replica. */
+    static boolean canServeAllRequests(
+            ClusterMetadata metadata, Map<Long, NodeStatus> statuses, List<Table> builtViews) {
+        return computeMargin(metadata, statuses, builtViews, Set.of()) >= 0;
+    }
+
+    /** @param receiverIds the nodes that may take the second replica of a range with witnesses */
+    private static int computeMargin(
+            ClusterMetadata metadata, Map<Long, NodeStatus> statuses, List<Table> builtViews, Set<Long> receiverIds) {
         Map<Long, BitSet> countedRanges = findCountedRanges(statuses);
         int toleratedCount = IntStream.range(0, metadata.ranges().size())
                 .map(range -> {
-                    List<Long> voterIds = metadata.ranges().get(range).getVoters();
-                    return countConnectedNodes(listNodes(voterIds, range, countedRanges), statuses)
+                    RangePlacement placement = metadata.ranges().get(range);
+                    List<Long> voterIds = placement.getVoters();
+                    int margin = countConnectedNodes(listNodes(voterIds, range, countedRanges), statuses)
                             - (voterIds.size() / 2 + 1);
+                    if (placement.witnesses().isEmpty()) {
+                        return margin;
+                    }
+                    int replicaCount =
+                            countConnectedNodes(listNodes(placement.replicas(), range, countedRanges), statuses);
+                    int spareCount = receiverIds.size()
+                            - (int) voterIds.stream()
+                                    .filter(receiverIds::contains)
+                                    .count();
+                    return Math.min(margin, replicaCount + spareCount - MIN_WRITABLE_REPLICA_COUNT);
                 })
                 .min()
                 .orElse(0);
@@ -58,9 +88,7 @@ final class FailureTolerance {
         statuses.forEach((nodeId, status) -> {
             BitSet ranges = new BitSet();
             status.replicas().stream()
-                    .filter(replica -> replica.isServing()
-                            && !status.isDiskStalled()
-                            && !status.process().disk().level().isAtLeast(DiskLevel.FULL))
+                    .filter(replica -> replica.isServing() && canStoreEntries(status))
                     .forEach(replica -> ranges.set(replica.range()));
             rangesByNodeId.put(nodeId, ranges);
         });
@@ -74,6 +102,10 @@ final class FailureTolerance {
             }
         }
         return rangesByNodeId;
+    }
+
+    private static boolean canStoreEntries(NodeStatus status) {
+        return !status.isDiskStalled() && !status.process().disk().level().isAtLeast(DiskLevel.FULL);
     }
 
     private static Map<Long, BitSet> findReadableRanges(Map<Long, NodeStatus> statuses, int viewId) {

@@ -35,7 +35,7 @@ final class SiteStatus {
                                     .sum(),
                             name.equals(metadata.preferredSite()),
                             !metadata.ranges().isEmpty()
-                                    && FailureTolerance.computeMargin(metadata, otherStatuses, builtViews) >= 0));
+                                    && FailureTolerance.canServeAllRequests(metadata, otherStatuses, builtViews)));
                 });
         return sites;
     }

@@ -43,6 +43,42 @@ final class FailureToleranceTest {
                 .contains("rack1");
     }
 
+    @Test
+    void witnessesTolerateTwoFailuresOnlyWithASpareNode() {
+        addWitnesses();
+        assertThat(buildStatus().replication().toleratedFailureCount()).isEqualTo(1);
+
+        node.addMember(6, "127.0.0.6");
+        node.statuses.put(6L, FakeNode.createStatus(6, List.of(), List.of()));
+        assertThat(buildStatus().replication().toleratedFailureCount()).isEqualTo(2);
+    }
+
+    @Test
+    void lossOfASiteWithTwoReplicasIsNotTolerated() {
+        addWitnesses();
+        List<String> sites = List.of("a", "a", "b", "c", "c");
+        node.members.replaceAll(member -> {
+            NodeInfo info = member.info();
+            String site = sites.get(member.number() - 1);
+            return new Member(
+                    new NodeInfo(info.id(), site, info.rack(), info.machine(), info.address(), 7000, 9042, 7180),
+                    member.number(),
+                    MemberState.ACTIVE);
+        });
+
+        assertThat(buildStatus().sites())
+                .extracting(ClusterStatus.SiteSummary::lossTolerated)
+                .containsExactly(false, true, true);
+    }
+
+    private void addWitnesses() {
+        node.witnesses = List.of(4L, 5L);
+        for (long nodeId : node.witnesses) {
+            node.addMember(nodeId, "127.0.0." + nodeId);
+            node.setStatus(nodeId, true, 1, List.of());
+        }
+    }
+
     private ClusterStatus buildStatus() {
         return ClusterStatusBuilder.buildStatus(node.getMetadata(), node.statuses, 1);
     }

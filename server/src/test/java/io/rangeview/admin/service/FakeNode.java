@@ -65,6 +65,7 @@ final class FakeNode implements AdministeredNode, MetadataService {
     final List<MetadataCommand> commands = new CopyOnWriteArrayList<>();
     final Map<Long, NodeStatus> statuses = new ConcurrentSkipListMap<>();
     volatile List<Long> replicas = List.of(1L, 2L, 3L);
+    volatile List<Long> witnesses = List.of();
     Map<Integer, SurvivorCheck.Result> checkResultsByRange = Map.of();
     volatile ClusterMetadata metadataOverride;
     volatile List<String> omittedRows = List.of();
@@ -177,7 +178,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
         Schema schema = Schema.EMPTY
                 .withTable(new Table(1, "ks", "shipments", key, List.of(), List.of(), Map.of(), null))
                 .withTable(new Table(VIEW_ID, "ks", "by_driver", key, List.of(), List.of(), Map.of(), definition));
-        RangePlacement placement = new RangePlacement(1, 1, replicas, replicas, null);
+        RangePlacement placement =
+                new RangePlacement(1, 1, replicas, witnesses, replicas, null, replicas.getFirst(), false);
         List<Job> jobs = new ArrayList<>();
         for (MetadataCommand command : commands) {
             if (command instanceof MetadataCommand.StartJob(var specification)) {
