@@ -28,10 +28,10 @@ A moved node and a copy [have the same files](../bugs/membership/copied-clusters
 
 - The new address is never recorded. Otherwise a snapshot of a majority would confirm itself, and pass unchecked at its second start.
 - A lookup can block, so the first connection is refused while it runs, and the dialer's next attempt finds the result. That needs no further handshake state.
-- A failed lookup keeps the previous answer, so an outage of DNS does not keep known peers from reconnecting.
+- A failed lookup keeps the previous answer, also across a restart, so an outage of DNS does not keep known peers from reconnecting.
 - A node whose address has never changed claims no name, and depends on no peer's resolver.
 
-Limits: a peer that starts during an outage of DNS accepts no moved node until that ends. A snapshot that is also damaged sets its data aside, and
+Limits: a node that moves during an outage of DNS is refused until that ends. A snapshot that is also damaged sets its data aside, and
 joins through its seeds as a new, empty node. Certificates are still checked by IP address.
 
 ## Keys

@@ -1,11 +1,16 @@
-# A peer that starts without DNS refuses a moved node (open)
+# A peer that started without DNS refused a moved node
 
 **Found by** reading the code, and then reproduced on node processes.
 
 **How it showed.** Node 2 moved to a new address, and node 1 accepted it. Node 1 then restarted without a record for that name, and refused node 2 as a copy.
 
-**Cause.** `NameVerifier` keeps its last successful lookup only in memory.
+**Cause.** `NameVerifier` kept its last successful lookup only in memory.
 
-**Why it is open.** A stored lookup is part of a disk snapshot, so the snapshot of a majority [could confirm itself](../../design/changing-machines.md#addresses), and two clusters would take writes. No fix was tried.
+**Fix.** `PeerNameResolver` stores it in the file `peer-names`, and uses it only if a lookup fails.
 
-**Test.** `AddressChangeIT.peerThatRestartsWithoutDnsAcceptsANodeThatItHasVerifiedBefore` is expected to fail.
+**Wrong guess.** A stored lookup is part of a disk snapshot, which seemed to let the snapshot of a majority [confirm itself](../../design/changing-machines.md#addresses). But it holds the address of the original,
+from the node's own resolver. It confirms only a clone at that same address, which is as undetectable for a node that has never moved.
+
+**Test.** `AddressChangeIT.peerThatRestartsWithoutDnsAcceptsANodeThatItHasVerifiedBefore`.
+
+**Cost.** One small file, written when a moved peer's address changes. A node that moves during the outage is still refused until it ends.

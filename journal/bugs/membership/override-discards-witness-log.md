@@ -17,7 +17,10 @@ The admin API answers 425 until the survivor has synced the copy, and `recover-r
 | A new channel | A node of 0.4.0 closes the connection. It ignores the Raft messages of an unknown group, so those carry the copy (`ExtensionMessage`) |
 
 **Limits.** If the witness's log has reached its size limit and dropped entries that the survivor lacks, the later ones are not applied either: that would give rows that never
-existed, under a schema that may be missing. The survivor logs it. A witness that runs 0.4.0 sends nothing, and the override waits 15 s for it.
+existed, under a schema that may be missing. They are changes to rows that no live node has, so no fix can keep them whole. A witness that runs 0.4.0 sends nothing, and the override waits 15 s for it.
+
+**No silent discard.** In both cases the command used to exit 0. Witnesses now report the end of their log, and the admin API refuses an unforced override while a live member's log is more recent than the survivor's.
+`recover-range` recovers the other ranges, exits 1, and names that member and the `--keep` command that gives its writes up. That was run on five processes, with a gap after 650 MiB of entries.
 
 **Follow-up.** An independent model tester (disks) lost 3,400 of 4,000 rows within 10 s of the survivor's start. The wait was skipped for an unreachable survivor, and a node that replays its log counts as that.
 Only the survivor's own status now ends the wait. Without `--keep`, it must also have opened the range, and reach each other live member.

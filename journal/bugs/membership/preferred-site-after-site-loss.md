@@ -1,4 +1,4 @@
-# `replication --preferred-site` does not end after the loss of the largest site
+# `replication --preferred-site` did not end after the loss of the largest site
 
 **Found by** an independent model tester (core).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The survivors are no majority of the members, so each counts as isolated and accepts no leadership.
 
-**Fix.** **Open.** No fix was tried. A node should accept the leadership of each range whose majority it reaches.
+**Fix.** A leader that is itself isolated ignores that a warm peer declines. The command also says how many ranges have no live view replica in the site.
 
-**Test.** `SiteTest.leadersMoveToAnotherPreferredSiteAfterTheLargestIsLost`, which is expected to fail.
+**Rejected.** Accepting each range whose majority the node reaches: one with a single working link would then lead ranges that no other coordinator can reach.
+
+**Limit.** If all such survivors restart together, they find [no majority of clocks](../../../docs/operations.md#clocks) until the lost nodes are removed. Otherwise a minority could set the time.
+
+**Test.** `SiteTest.leadersMoveToAnotherPreferredSiteAfterTheLargestIsLost`.

@@ -1,13 +1,14 @@
-# A second `recover-metadata` drops a table without a refusal (open)
+# A second `recover-metadata` dropped a table without a refusal
 
 **Found by** an independent model tester (disks).
 
 **How it showed.** The recovered survivor had missed one schema change, so the newer survivor exited. A table was created and written, and the recovery was repeated on the newer survivor. The others adopted its schema, without that table.
 With two new tables, they refused it and kept their data.
 
-**Cause.** Both branches had the same schema version, of different changes. `hasRevocationOnOtherBranch` compares [only the role version](../security/outdated-recovery-restores-role.md) with the point at which they diverged.
-The version of the range map probably has the same gap, which was not run.
+**Cause.** Both branches had the same schema version, of different changes. [Only the role version](../security/outdated-recovery-restores-role.md) was compared with the point at which they diverged. The range map had the same gap.
 
-**Why it is open.** No fix was tried. That comparison could cover all three versions.
+**Fix.** Invariant: a node adopts no recovery that lacks a change of its own branch. `RecoveryHistory.hasChangeOnOtherBranch` compares all three versions. The node exits with its data intact, and says how to keep either branch.
 
-**Test.** `OutdatedMetadataRecoveryTest.secondRecoveryDropsNoTableThatFollowedTheFirst` is expected to fail.
+**Tests.** `OutdatedMetadataRecoveryTest.secondRecoveryDropsNoTableThatFollowedTheFirst` and `secondRecoveryRevertsNoPlacementThatFollowedTheFirst`.
+
+**Cost.** Branches are not merged, so the nodes of one must be emptied. A move that the planner has started between the recoveries counts as a change too.

@@ -15,6 +15,8 @@ The first version also counted new roles and grants, whose loss gives nobody acc
 (`RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`).
 
 **Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
+Until it hears of another survivor, its input equals that of a history without the drop, so no fix covers that time. Afterwards, one could. None was tried: stopping the recovered nodes would let any
+long-absent node stop a serving cluster, and merging the roles needs to tell a dropped role from one created since. `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored` is expected to fail.
 
 **Follow-up.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
 A node that has revoked access since a recovery now refuses one from another branch (`secondRecoveryUndoesNoDropThatFollowedTheFirst`). If each survivor has a revocation that the other lacks, one must be emptied.

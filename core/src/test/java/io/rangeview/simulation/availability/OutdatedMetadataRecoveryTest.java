@@ -104,8 +104,7 @@ final class OutdatedMetadataRecoveryTest {
     void survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
-        dropRoleUnseenBy(outdatedSurvivor);
-        assertThat(otherSurvivor.getMetadata().roles()).isEmpty();
+        dropRoleUnseenBy(outdatedSurvivor, otherSurvivor);
 
         Throwable failure = catchThrowable(() -> recoverMetadata(outdatedSurvivor, otherSurvivor));
 
@@ -113,6 +112,25 @@ final class OutdatedMetadataRecoveryTest {
                 .as("roles of the other survivor")
                 .isEmpty();
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[roles of the recovered node]")
+    void recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        dropRoleUnseenBy(outdatedSurvivor, otherSurvivor);
+
+        var _ = catchThrowable(() -> recoverMetadata(outdatedSurvivor, otherSurvivor));
+
+        assertThat(outdatedSurvivor.getMetadata().roles())
+                .as("roles of the recovered node")
+                .isEmpty();
+    }
+
+    private void dropRoleUnseenBy(Machine outdatedSurvivor, Machine otherSurvivor) {
+        dropRoleUnseenBy(outdatedSurvivor);
+        assertThat(otherSurvivor.getMetadata().roles()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,12 @@
+# A range with witnesses waited for its second copy
+
+**Found by** an independent model tester (layouts), by reading. Each case was then reproduced in the simulator.
+
+| Writes were refused | Until | Fix |
+| --- | --- | --- |
+| Two replicas died while a third, new one was copying its views | Those views were ready | The planner ends that move. The copy of the views goes on without it |
+| One replica was dead, and the other two had no link | `node_down_timeout` | Those two count as one copy. The metadata leader now keeps the unavailable peers that every member reports, not only those of voters |
+
+**Tests.** `WitnessLayoutTest.secondCopyDoesNotWaitForTheViewsOfAnEarlierMove` and `secondCopyStartsIfTheTwoLiveReplicasHaveNoLink`.
+
+**Cost.** A replica that restarts beside such a link starts a copy, which its return cancels.
