@@ -24,6 +24,7 @@ import io.rangeview.storage.range.Routing;
 import io.rangeview.storage.range.StoreRouter;
 import io.rangeview.storage.rocks.TableFileWriter;
 import io.rangeview.storage.space.DiskLevel;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -126,7 +127,10 @@ final class BufferedStore implements Stores, AutoCloseable {
     private long rotatedBytes;
     private int ticksUntilRefresh;
     private volatile boolean waitsForSpace;
-    private int installationCount;
+
+    /** The keys of the running calls of {@link #addBelowBuffers}. */
+    private final List<KeyRange> bypassingKeys = new ArrayList<>();
+
     private volatile Backlog compactionBacklog = Backlog.NONE;
 
     /** Takes over {@code router} and both caches. The two buffers take up to {@code bufferBytes} of heap each. */
@@ -187,10 +191,38 @@ final class BufferedStore implements Stores, AutoCloseable {
                 waitForFlush();
             }
         }
-        router.runRound((_, _) -> {
-            sharedStore.ingestRows(rows);
-            intervalCache.invalidateKeys(keys);
-        });
+        addBelowBuffers(
+                keys,
+                () -> router.runRound((_, _) -> {
+                    sharedStore.ingestRows(rows);
+                    intervalCache.invalidateKeys(keys);
+                }));
+    }
+
+    /**
+     * Runs {@code addition}, which gives RocksDB records in {@code keys}. A reader may record in a buffer that these keys are empty, which would
+     * hide and then delete them. So a buffer that has done so is flushed first, and no buffer that exists meanwhile may do so later.
+     */
+    private void addBelowBuffers(KeyRange keys, Runnable addition) {
+        try {
+            synchronized (monitor) {
+                bypassingKeys.add(keys);
+                checkWritable();
+                layers.active().disableEmptyIntervals(keys);
+                layers.previous().disableEmptyIntervals(keys);
+                if (layers.active().hidesRows(keys)) {
+                    flushThrough(activeBufferNumber);
+                } else if (layers.previous().hidesRows(keys)) {
+                    flushThrough(activeBufferNumber - 1);
+                }
+            }
+            addition.run();
+        } finally {
+            synchronized (monitor) {
+                bypassingKeys.remove(keys);
+                ticksUntilRefresh = 0;
+            }
+        }
     }
 
     /** Applies the writes that {@code planner} returns for the number of the flush that will make them durable. */
@@ -292,14 +324,10 @@ final class BufferedStore implements Stores, AutoCloseable {
                 StoreSnapshot::close);
     }
 
-    /**
-     * See {@link IncomingFiles#installStore}. The records of {@code store} appear below the buffers. So the buffers that predate them are
-     * flushed first, and those that exist meanwhile must not record that the range is empty.
-     */
+    /** See {@link IncomingFiles#installStore}. The buffers that predate the records of {@code store} are flushed first. */
     void installStore(DedicatedStore store) {
-        try {
+        addBelowBuffers(new KeyRange(new byte[0], RangeBounds.getEndOfKeys()), () -> {
             synchronized (monitor) {
-                installationCount++;
                 checkWritable();
                 flushThrough(activeBufferNumber);
             }
@@ -309,12 +337,7 @@ final class BufferedStore implements Stores, AutoCloseable {
                             .map(keys -> new WriteBuffer.RangeDeletion(keys.start(), keys.end(), 0))
                             .toList()));
             prefetcher.discardRows();
-        } finally {
-            synchronized (monitor) {
-                installationCount--;
-                ticksUntilRefresh = 0;
-            }
-        }
+        });
     }
 
     private StoreSnapshot openLayeredSnapshot(Supplier<StoreSnapshot> databaseOpener) {
@@ -566,9 +589,7 @@ final class BufferedStore implements Stores, AutoCloseable {
     private WriteBuffer createBuffer() {
         boolean isReadByKey = rowCache.isCached(Family.ROWS);
         var buffer = new WriteBuffer(chunkPool, isReadByKey ? bufferBytes / BUFFER_BYTES_PER_FILTER_BYTE : 0);
-        if (installationCount > 0) {
-            buffer.disableEmptyIntervals();
-        }
+        bypassingKeys.forEach(buffer::disableEmptyIntervals);
         return buffer;
     }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class WriteBuffer {
     private final Versions versions;
     private final KeyFilter rowFilter;
     private final FamilyWrites[] families = new FamilyWrites[Family.values().length];
+    private final List<KeyRange> bypassingKeys = new ArrayList<>();
     private final AtomicInteger pinCount = new AtomicInteger();
     private volatile long lastPinnedSequence;
     private volatile long byteCount;
@@ -66,7 +68,6 @@ final class WriteBuffer {
     private volatile boolean isReleased;
     private volatile boolean isRetired;
     private boolean isRecycled;
-    private boolean areEmptyIntervalsDisabled;
 
     WriteBuffer(ChunkPool pool) {
         this(pool, 0);
@@ -177,7 +178,8 @@ final class WriteBuffer {
         }
         long stamp = lock.writeLock();
         try {
-            if (areEmptyIntervalsDisabled) {
+            if (bypassingKeys.stream()
+                    .anyMatch(keys -> !keys.intersect(interval.keys()).isEmpty())) {
                 return;
             }
             boolean isKnown = writes.rangeDeletions().stream()
@@ -288,11 +290,20 @@ final class WriteBuffer {
         return count == 0 ? null : versions.copyKey(address[0]);
     }
 
-    /** Makes {@link #addEmptyInterval} do nothing, because the older layers may get records that do not pass through this buffer. */
-    void disableEmptyIntervals() {
+    /** Makes {@link #addEmptyInterval} ignore intervals that overlap {@code keys}, where the older layers may get records that do not pass through this buffer. */
+    void disableEmptyIntervals(KeyRange keys) {
         long stamp = lock.writeLock();
-        areEmptyIntervalsDisabled = true;
+        bypassingKeys.add(keys);
         lock.unlockWrite(stamp);
+    }
+
+    /** Returns whether a range deletion or an empty interval would hide a row that the older layers get in {@code keys}. */
+    boolean hidesRows(KeyRange keys) {
+        return Stream.concat(
+                        listRangeDeletions(Family.ROWS, LATEST).stream()
+                                .map(deletion -> new KeyRange(deletion.start(), deletion.end())),
+                        EmptyIntervals.listKeyRanges(listEmptyIntervals(Family.ROWS, LATEST)).stream())
+                .anyMatch(hiddenKeys -> !hiddenKeys.intersect(keys).isEmpty());
     }
 
     boolean isEmpty() {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk writes, reads in file order, and the blob files of ranges. The first byte of a key is its range. */
 @Timeout(120)
@@ -161,6 +163,31 @@ final class ViewStoreFilesTest {
             }
         }
         assertThat(scannedIds).containsExactly(1, 3, 0, 2, 5, 4);
+    }
+
+    /** A scan that skips many deletions records that it has found no row, here up to the end of range 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void scanThatPredatesABulkWriteDeletesNoneOfItsRows(boolean isAdvancedBeforeCommit) {
+        store.write(createStateWrite(1));
+        try (BulkWriter writer = startBulkWrite(1)) {
+            store.flush();
+            WriteSet deletions = new WriteSet();
+            IntStream.range(0, 2_000).forEach(id -> deletions.delete(Family.ROWS, createKey(0, id)));
+            store.write(deletions);
+
+            try (StoreIterator rows = store.openIterator(Family.ROWS, createKey(0, 0), createKey(2, 0), false, false)) {
+                if (isAdvancedBeforeCommit) {
+                    assertThat(rows.next()).isFalse();
+                }
+                writer.commitWrites(new WriteSet());
+                assertThat(rows.next()).isFalse();
+            }
+        }
+
+        assertThat(countVerifiedRecords(store, Family.ROWS, 1)).isEqualTo(ROW_COUNT);
+        store.flush();
+        assertThat(countVerifiedRecords(store, Family.ROWS, 1)).isEqualTo(ROW_COUNT);
     }
 
     @Test
