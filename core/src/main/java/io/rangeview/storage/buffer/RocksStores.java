@@ -277,7 +277,12 @@ public final class RocksStores implements AutoCloseable {
                 directory -> shared.openBlobStore(
                         directory,
                         new RocksOptions(
-                                RocksOptions.Role.BASE, shared.cache(), shared.pacer(), rangeBufferBytes, maxOpenFiles),
+                                        RocksOptions.Role.BASE,
+                                        shared.cache(),
+                                        shared.pacer(),
+                                        rangeBufferBytes,
+                                        maxOpenFiles)
+                                .setReserveBufferBytes(bufferBytes),
                         sharedOptions.createRangeOptions(RANGE_REFERENCE_CACHE_BYTES)));
     }
 

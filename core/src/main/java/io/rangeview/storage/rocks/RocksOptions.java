@@ -67,6 +67,7 @@ public final class RocksOptions implements AutoCloseable {
     /** A compaction has a buffer of this size for each sorted run. */
     private static final int COMPACTION_READAHEAD_BYTES = 256 << 10;
 
+    private static final int COMPACTED_BUFFER_COUNT = 16;
     private static final int FLUSH_THREAD_COUNT = 2;
     private static final long MIB = 1 << 20;
     private static final long UNREACHABLE_MEMTABLE_BYTES = 8L << 30;
@@ -80,6 +81,7 @@ public final class RocksOptions implements AutoCloseable {
     private final int maxOpenFiles;
     private @Nullable CompactionSpace compactionSpace;
     private boolean isSalvaging;
+    private long reserveBufferBytes;
 
     /** {@code bufferBytes} is the size of a full {@link WriteBuffer}. */
     public RocksOptions(Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
@@ -93,6 +95,7 @@ public final class RocksOptions implements AutoCloseable {
         this.role = role;
         this.cache = cache;
         this.bufferBytes = bufferBytes;
+        this.reserveBufferBytes = bufferBytes;
     }
 
     /** Starts RocksDB's shared threads before a database does, because they inherit the priority of their creator. */
@@ -108,6 +111,12 @@ public final class RocksOptions implements AutoCloseable {
     /** Makes the instance share {@code space}, which the caller closes. Otherwise its compactions have no limit. */
     public RocksOptions setCompactionSpace(CompactionSpace space) {
         compactionSpace = space;
+        return this;
+    }
+
+    /** Bases the disk reserve on the node's whole buffer. A store that gets a part of each buffer has table files of the same size, and so compactions too. */
+    public RocksOptions setReserveBufferBytes(long byteCount) {
+        reserveBufferBytes = byteCount;
         return this;
     }
 
@@ -205,7 +214,12 @@ public final class RocksOptions implements AutoCloseable {
 
     /** Returns the size of a full level 0 and base level, of at most 8 buffers each, which one compaction rewrites. */
     long getMaxCompactionReserveBytes() {
-        return 16 * bufferBytes;
+        return COMPACTED_BUFFER_COUNT * bufferBytes;
+    }
+
+    /** Returns the most free space that the store keeps for a compaction. */
+    long getMaxDiskReserveBytes() {
+        return COMPACTED_BUFFER_COUNT * reserveBufferBytes;
     }
 
     /** Returns the size at which a compaction of {@link Family#ROWS} or {@link Family#LARGE_CELLS} starts another file. */

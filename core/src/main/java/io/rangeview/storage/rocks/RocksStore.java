@@ -301,7 +301,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
 
     /** Returns the space to keep for a compaction's output, once {@code unflushedBytes} are in table files too. */
     public long computeCompactionReserveBytes(long unflushedBytes) {
-        return Math.min(tableFileBytes + unflushedBytes, options.getMaxCompactionReserveBytes());
+        return Math.min(tableFileBytes + unflushedBytes, options.getMaxDiskReserveBytes());
     }
 
     /** Overwritten rows stay until their new versions leave level 0, the base level and the other upper levels, which hold under an eighth of the bytes. */

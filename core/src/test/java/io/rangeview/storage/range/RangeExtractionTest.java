@@ -40,6 +40,22 @@ final class RangeExtractionTest {
         node.close();
     }
 
+    /** The fixture's write buffer has 8 MiB. A compaction can rewrite all of a store that has only one table file's size. */
+    @Test
+    void reservesTheSpaceToCompactADedicatedStore() {
+        node.extractRanges(0);
+        int rowCount = 40_000;
+        int valueBytes = 900;
+        for (int id = 0; id < rowCount; id++) {
+            WriteSet writes = new WriteSet();
+            writes.put(Family.ROWS, RangeFixture.encodeRowKey(0, 1, id), new byte[valueBytes]);
+            node.write(writes);
+        }
+        node.reopenStores();
+
+        assertThat(node.getStores().getCompactionReserveBytes()).isGreaterThan((long) rowCount * valueBytes);
+    }
+
     @Test
     void movesLargeRangesWhileTheyAreWrittenAndRead() {
         IntStream.range(0, 3).forEach(range -> node.loadRange(range, 1500));

@@ -1,0 +1,13 @@
+# Deletes freed no space of a full node's range stores
+
+**Found by** an independent model tester (storage), as a lead.
+
+**How it showed.** A node with `memory: 512m` and two range stores filled its disk with 401,000 rows of 900 bytes. 40 s after half were deleted, the table files still had 403 MiB, and only 15,000 new rows fitted.
+
+**Cause.** The reserve for a compaction is at most 16 write buffers. A range store counted its eighth of the buffer, 23 MiB, but has table files of 64 MiB like the shared store. So no compaction fitted.
+
+**Fix.** Every store uses the node's whole buffer for that limit, as the manual said.
+
+**Test.** `RangeExtractionTest.reservesTheSpaceToCompactADedicatedStore`.
+
+**Cost.** A node with range stores refuses writes earlier, by at most the size of its largest store's table files. A disk that 0.4.0 has filled may need that much space added once.
