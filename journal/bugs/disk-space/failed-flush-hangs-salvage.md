@@ -11,3 +11,6 @@
 **Test.** `FailedSalvageFlushTest`.
 
 **Cost.** None.
+
+**Follow-up.** Another independent model tester failed the writes to RocksDB's log too. The cause was then unknown, and the node exited with status 1. A missing or truncated line now counts as a full disk.
+Any other lasting error recurs when the node reopens its stores. The test has that case.

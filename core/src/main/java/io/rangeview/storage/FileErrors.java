@@ -11,6 +11,8 @@ public final class FileErrors {
     /** Java and RocksDB report EIO only through this text of strerror. */
     public static final String EIO_MESSAGE = "Input/output error";
 
+    public static final String ENOSPC_MESSAGE = "No space left on device";
+
     private FileErrors() {}
 
     /**
@@ -47,6 +49,6 @@ public final class FileErrors {
     /** Returns whether {@code failure} is ENOSPC or EDQUOT, which Java reports only through the text of strerror. */
     public static boolean isDiskFull(Throwable failure) {
         String message = String.valueOf(failure.getMessage());
-        return message.contains("No space left on device") || message.contains("Disk quota exceeded");
+        return message.contains(ENOSPC_MESSAGE) || message.contains("Disk quota exceeded");
     }
 }

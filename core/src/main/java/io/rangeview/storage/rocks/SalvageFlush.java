@@ -1,5 +1,6 @@
 package io.rangeview.storage.rocks;
 
+import io.rangeview.storage.FileErrors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -43,13 +44,17 @@ final class SalvageFlush {
         return memtableCount;
     }
 
-    /** RocksDB reports the cause only in its log, which a full disk can cut short. */
+    /**
+     * RocksDB reports the cause only in its log. If that line is missing or cut short, the log was not writable either, which counts as a full
+     * disk. The node then reopens its stores, and any other lasting error recurs there with its cause.
+     */
     private static String readFlushError(Path directory) {
         Path logFile = directory.resolve("LOG");
         try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
-            return lines.filter(line -> line.contains("background flush error"))
+            return lines.filter(line -> line.contains("background flush error")
+                            && line.contains("Accumulated background error counts"))
                     .findFirst()
-                    .orElse("a flush failed, and " + logFile + " has no cause");
+                    .orElse("a flush failed, and " + logFile + " has no cause; assuming: " + FileErrors.ENOSPC_MESSAGE);
         } catch (IOException exception) {
             return "a flush failed, and " + logFile + " is unreadable: " + exception;
         }
