@@ -35,13 +35,14 @@ public final class NodeCommandLine {
 
     /**
      * Java and RocksDB report a full disk or a missing file only through the text of {@code strerror}, so that must be
-     * English. {@code LC_ALL} would override the setting, and is kept only as the encoding of file names.
+     * English. RocksDB parses the fractions of its options with {@code strtod}, which needs a decimal point.
+     * {@code LC_ALL} would override these settings, and is kept only as the encoding of file names.
      */
     private static List<String> getLocaleVariables() {
         String overridingLocale = System.getenv().getOrDefault("LC_ALL", "");
         return overridingLocale.isEmpty()
-                ? List.of("LC_MESSAGES=C")
-                : List.of("LC_MESSAGES=C", "LC_ALL=", "LANG=C", "LC_CTYPE=" + overridingLocale);
+                ? List.of("LC_MESSAGES=C", "LC_NUMERIC=C")
+                : List.of("LC_MESSAGES=C", "LC_NUMERIC=C", "LC_ALL=", "LANG=C", "LC_CTYPE=" + overridingLocale);
     }
 
     /** The operator's tunables come last, and so take precedence. */
