@@ -37,12 +37,14 @@ record UpgradeOperations(AdministeredNode node, MetadataAccess metadataAccess) {
     }
 
     UpgradeStatus getStatus() {
-        return collectStatus(metadataAccess.readLatestOrLocal());
+        return buildStatus(metadataAccess.readLatestOrLocal(), collectStatuses());
     }
 
-    /** Refuses before any directory is marked unless every member is live and supports the new version, so that a refusal keeps the rollback. */
+    /** Refuses before any directory is marked unless every member is live, can write its mark and supports the new version, so that a refusal keeps the rollback. */
     UpgradeStatus startFinalization() {
-        UpgradeStatus status = collectStatus(metadataAccess.readLatest());
+        ClusterMetadata metadata = metadataAccess.readLatest();
+        Map<Long, NodeStatus> statuses = collectStatuses();
+        UpgradeStatus status = buildStatus(metadata, statuses);
         if (status.state() == State.UPGRADING) {
             throw new AdminException(
                     HttpURLConnection.HTTP_CONFLICT, "cannot finalize, because " + status.describeState());
@@ -50,12 +52,21 @@ record UpgradeOperations(AdministeredNode node, MetadataAccess metadataAccess) {
         if (status.state() != State.READY_TO_FINALIZE) {
             return status;
         }
+        for (Member member : metadata.members()) {
+            NodeStatus memberStatus = statuses.get(member.getId());
+            if (memberStatus != null && memberStatus.isDiskStalled()) {
+                throw new AdminException(
+                        HttpURLConnection.HTTP_CONFLICT,
+                        "cannot finalize, because the disk of node "
+                                + member.info().formatName() + " is stalled; repair the disk or remove the node");
+            }
+        }
         metadataAccess.submitCommand(new MetadataCommand.FinalizeUpgrade(status.targetFeatureVersion()));
         return getStatus();
     }
 
-    private UpgradeStatus collectStatus(ClusterMetadata metadata) {
-        return buildStatus(metadata, MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled"));
+    private Map<Long, NodeStatus> collectStatuses() {
+        return MetadataAccess.awaitResult(node.collectStatuses(), "the node is stalled");
     }
 
     private static NodeRelease describeMember(Member member, @Nullable NodeStatus status, FeatureState features) {

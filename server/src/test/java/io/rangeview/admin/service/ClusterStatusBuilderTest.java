@@ -1,11 +1,14 @@
 package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
@@ -291,6 +294,34 @@ class ClusterStatusBuilderTest {
         assertThat(buildStatus().exclusions())
                 .containsExactly(new ClusterStatus.Exclusion("127.0.0.3", true, List.of()));
         assertProblem("these nodes do not count in all their majorities yet: 127.0.0.3");
+    }
+
+    @Test
+    void finalizesAnUpgradeOnlyWhileNoDiskIsStalled() {
+        var operations = new UpgradeOperations(node, new MetadataAccess(node));
+        ClusterMetadata metadata = node.getMetadata();
+        int latestVersion = metadata.features().activeVersion();
+        node.metadataOverride = new ClusterMetadata(
+                metadata.version(),
+                metadata.identity(),
+                metadata.members(),
+                metadata.ranges(),
+                metadata.schema(),
+                metadata.jobs(),
+                metadata.roles(),
+                metadata.removedNodes(),
+                metadata.unreportedDrift(),
+                FeatureState.createActive(latestVersion - 1),
+                metadata.replicaLayout(),
+                null);
+
+        replaceStatus(3, NodeStatus.ClockState.EXACT, true);
+        assertThatThrownBy(operations::startFinalization).hasMessageContaining("the disk of node 127.0.0.3 is stalled");
+        assertThat(node.commands).isEmpty();
+
+        replaceStatus(3, NodeStatus.ClockState.EXACT, false);
+        operations.startFinalization();
+        assertThat(node.commands).containsExactly(new MetadataCommand.FinalizeUpgrade(latestVersion));
     }
 
     @Test
