@@ -1,6 +1,7 @@
 package io.rangeview.server.directory;
 
 import io.rangeview.storage.DurableFiles;
+import io.rangeview.storage.range.RangeDirectories;
 import io.rangeview.storage.space.VolumeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,17 +17,22 @@ public record StartReserve(Path dataDirectory) {
     private static final int FILE_BYTES = 8 << 20;
     private static final int INODE_COUNT = 128;
 
-    /** A failure is only logged. */
+    /** Both sizes are added once more for this many range stores. */
+    private static final int RANGE_STORES_PER_UNIT = 24;
+
+    /** Also replaces a file that has become too small. A failure is only logged. */
     public void createFileIfAbsent() {
-        if (Files.exists(getPath()) && Files.exists(getInodePath(INODE_COUNT - 1))) {
+        int unitCount = countUnits();
+        if (getPath().toFile().length() >= (long) unitCount * FILE_BYTES
+                && Files.exists(getInodePath(unitCount * INODE_COUNT - 1))) {
             return;
         }
         // A file system could compress zeros.
-        byte[] content = new byte[FILE_BYTES];
+        byte[] content = new byte[unitCount * FILE_BYTES];
         new SplittableRandom().nextBytes(content);
         try {
-            Files.createDirectories(getInodePath(0).getParent());
-            for (int index = 0; index < INODE_COUNT; index++) {
+            Files.createDirectories(getInodeDirectory());
+            for (int index = 0; index < unitCount * INODE_COUNT; index++) {
                 Files.write(getInodePath(index), new byte[0]);
             }
             DurableFiles.writeFile(getPath(), content);
@@ -38,10 +44,10 @@ public record StartReserve(Path dataDirectory) {
     /** Deletes the files if the volume has less usable space than they hold. */
     public void releaseFileIfNeeded() {
         try {
-            if (VolumeSpace.readUsableBytes(dataDirectory) < FILE_BYTES) {
+            if (VolumeSpace.readUsableBytes(dataDirectory) < (long) countUnits() * FILE_BYTES) {
                 Files.deleteIfExists(getPath());
-                for (int index = 0; index < INODE_COUNT; index++) {
-                    Files.deleteIfExists(getInodePath(index));
+                for (Path file : RangeDirectories.listEntries(getInodeDirectory())) {
+                    Files.deleteIfExists(file);
                 }
             }
         } catch (IOException exception) {
@@ -49,8 +55,21 @@ public record StartReserve(Path dataDirectory) {
         }
     }
 
+    private int countUnits() {
+        String[] storeNames = dataDirectory
+                .resolve("base")
+                .resolve(RangeDirectories.DIRECTORY)
+                .toFile()
+                .list();
+        return 1 + (storeNames == null ? 0 : storeNames.length / RANGE_STORES_PER_UNIT);
+    }
+
     private Path getInodePath(int index) {
-        return dataDirectory.resolve("start-reserve-inodes").resolve(Integer.toString(index));
+        return getInodeDirectory().resolve(Integer.toString(index));
+    }
+
+    private Path getInodeDirectory() {
+        return dataDirectory.resolve("start-reserve-inodes");
     }
 
     private Path getPath() {
