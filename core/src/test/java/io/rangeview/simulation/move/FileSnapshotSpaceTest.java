@@ -3,12 +3,18 @@ package io.rangeview.simulation.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters;
+import io.rangeview.request.ReadResult;
 import io.rangeview.simulation.SimulatedRangeFiles;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +52,32 @@ final class FileSnapshotSpaceTest {
 
         assertDriftedReplicasAreReplaced();
         assertThat(isLimited).isTrue();
+    }
+
+    /** A replica whose copy does not start reopens its own rows from time to time. */
+    @Test
+    void driftedReplicaWithoutSpaceReturnsNoOutdatedRow() {
+        prepareCopies();
+        target.setFreeDiskBytes(() -> DiskReservations.MIN_BULK_HEADROOM_BYTES + 30_000);
+        target.start();
+        cluster.runFor(Duration.ofSeconds(2));
+        List<ModelRow> expectedRows = cluster.listStoredRows(cluster.getMachine(0), Shipments.TABLE, 0);
+
+        List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+        for (int step = 0; step < 1_000; step++) {
+            reads.add(cluster.startRead(target, Shipments.TABLE, 0, false));
+            cluster.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(cluster.getCounter(target, Counters.Counter.DRIFTED_BASE_REPLICAS))
+                .as("drift found after reopening")
+                .isPositive();
+        assertThat(cluster.listStoredRows(target, Shipments.TABLE, 0).toString())
+                .isNotEqualTo(expectedRows.toString());
+        for (var read : reads) {
+            assertThat(ModelRow.decodeRows(Shipments.TABLE, cluster.waitFor(read)))
+                    .hasToString(expectedRows.toString());
+        }
     }
 
     /** The next start of the target begins all copies at once. */
