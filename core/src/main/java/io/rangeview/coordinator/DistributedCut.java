@@ -213,8 +213,14 @@ final class DistributedCut {
             retainSnapshots(CutSnapshots.EMPTY);
             return openCut();
         }
-        return CompletableFuture.completedFuture(
-                new SealedCut(router, layout, buckets, request, snapshots.toRetainedCut(), failure));
+        return CompletableFuture.completedFuture(new SealedCut(
+                router,
+                layout,
+                buckets,
+                request,
+                snapshots.toRetainedCut(),
+                snapshots.computeMissingRanges(viewRanges).isEmpty(),
+                failure));
     }
 
     /** Returns whether only a raised {@code max_staleness} has let the snapshot pass the gate. */

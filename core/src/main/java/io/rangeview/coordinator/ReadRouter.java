@@ -97,7 +97,8 @@ final class ReadRouter {
     /** See {@link Database#findViewCut}. Each read of a dropped view fails. */
     ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
         Table view = metadataService.getMetadata().schema().findTable(request.tableId());
-        return new SealedCut(this, layout, view == null ? null : ViewBuckets.findBuckets(view), request, cut, null);
+        return new SealedCut(
+                this, layout, view == null ? null : ViewBuckets.findBuckets(view), request, cut, false, null);
     }
 
     /** The cluster time decides which values have expired. */

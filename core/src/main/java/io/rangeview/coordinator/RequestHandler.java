@@ -5,6 +5,7 @@ import io.rangeview.coordinator.read.BaseReader;
 import io.rangeview.coordinator.read.ChangeReader;
 import io.rangeview.coordinator.read.ReferenceHandler;
 import io.rangeview.coordinator.read.ReplacedValues;
+import io.rangeview.request.CutOperation;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
@@ -101,6 +102,9 @@ final class RequestHandler {
                         callback,
                         done -> withReplica(
                                 range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
+            case RangeRequest.CutPaging paging
+            when paging.operation() == CutOperation.LIST_CHANGES ->
+                admitRead(callback, done -> viewReader.listKeyChanges(paging.read(), paging.sinceMicros(), done));
             case RangeRequest.CutPaging paging ->
                 callback.accept(viewReader.applyCutOperation(paging.read(), paging.operation(), paging.sinceMicros()));
             case RangeRequest.SnapshotRelease release -> {

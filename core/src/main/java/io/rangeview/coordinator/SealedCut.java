@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.CutKeys;
 import io.rangeview.request.CutOperation;
@@ -9,11 +10,13 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.request.ViewKeyChange;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.ViewBuckets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link ViewCut} whose snapshots a {@link DistributedCut} has opened, on this or another coordinator.
  *
+ * @param hasAllRanges whether the snapshots are known to have all selected keys, which an outage can prevent
  * @param sealFailure if not null, the failure of each read, because a new cut may succeed as after any lost snapshot
  */
 record SealedCut(
@@ -29,6 +33,7 @@ record SealedCut(
         @Nullable ViewBuckets buckets,
         ReadRequest request,
         RetainedCut snapshots,
+        boolean hasAllRanges,
         @Nullable Throwable sealFailure)
         implements ViewCut {
 
@@ -57,28 +62,19 @@ record SealedCut(
 
     @Override
     public CompletableFuture<Void> resumeSnapshots() {
-        return runOnAllSnapshots(CutOperation.RESUME, 0);
+        return runOnAllSnapshots(CutOperation.RESUME, 0).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut) {
-        List<SnapshotId> earlierIds = earlierCut.listIds();
-        List<SnapshotId> ids = snapshots.listIds();
-        boolean hasOneClock = Stream.concat(earlierIds.stream(), ids.stream())
-                        .map(SnapshotId::nodeId)
-                        .distinct()
-                        .count()
-                == 1;
-        long marginMicros = hasOneClock ? 0 : ClusterClock.MAX_DIFFERENCE_MICROS;
-        long earlierOpenMicros =
-                earlierIds.stream().mapToLong(SnapshotId::openMicros).max().orElse(Long.MAX_VALUE);
-        // A lagging replica has not recorded the deletes that the earlier cut already reflects.
-        boolean mayLag = !hasOneClock && getProvenMicros(ids) - marginMicros < earlierOpenMicros;
-        if (sealFailure != null || mayLag) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return runOnAllSnapshots(CutOperation.CHECK_DELETES, getProvenMicros(earlierIds) - marginMicros)
-                .handle((_, failure) -> failure == null);
+        return queryHistory(CutOperation.CHECK_DELETES, earlierCut, Long.MAX_VALUE)
+                .thenApply(Optional::isPresent);
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(RetainedCut earlierCut, long originMicros) {
+        return queryHistory(CutOperation.LIST_CHANGES, earlierCut, originMicros)
+                .thenApply(results -> results.map(this::decodeChanges));
     }
 
     @Override
@@ -86,17 +82,52 @@ record SealedCut(
         router.releaseSnapshots(snapshots.listIds());
     }
 
-    private static long getProvenMicros(List<SnapshotId> ids) {
-        return ids.stream().mapToLong(SnapshotId::provenMicros).min().orElse(0);
+    private List<ViewKeyChange> decodeChanges(List<ReadResult> results) {
+        List<ViewKeyChange> changes = new ArrayList<>();
+        for (ReadResult result : results) {
+            ByteReader reader = new ByteReader(result.rows());
+            while (reader.hasRemaining()) {
+                ViewKeyChange change = ViewKeyChange.readFrom(reader);
+                changes.add(
+                        buckets == null
+                                ? change
+                                : new ViewKeyChange(
+                                        ViewBuckets.toPlainKey(change.key()), change.rowId(), change.isDelete()));
+            }
+        }
+        return changes;
     }
 
-    private CompletableFuture<Void> runOnAllSnapshots(CutOperation operation, long sinceMicros) {
-        return CompletableFuture.allOf(snapshots.listIds().stream()
-                .map(id -> router.startRead(
-                        id.viewRange(),
-                        new RangeRequest.CutPaging(
-                                request.withSnapshots(SnapshotRetention.CUT, List.of(id)), operation, sinceMicros)))
-                .toArray(CompletableFuture<?>[]::new));
+    /** The result has the rows that the snapshots' nodes return. It is empty unless they know all changes of the selected keys. */
+    private CompletableFuture<Optional<List<ReadResult>>> queryHistory(
+            CutOperation operation, RetainedCut earlierCut, long originMicros) {
+        boolean hasOneClock = Stream.concat(earlierCut.listIds().stream(), snapshots.listIds().stream())
+                        .map(SnapshotId::nodeId)
+                        .distinct()
+                        .count()
+                == 1;
+        long marginMicros = hasOneClock ? 0 : ClusterClock.MAX_DIFFERENCE_MICROS;
+        // A lagging replica has not recorded the changes that the earlier cut already reflects.
+        boolean mayLag = !hasOneClock && snapshots.getProvenMicros() - marginMicros < earlierCut.getOpenMicros();
+        if (sealFailure != null || !hasAllRanges || mayLag) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        long sinceMicros = Math.min(
+                earlierCut.getProvenMicros() - marginMicros, originMicros - ClusterClock.MAX_DIFFERENCE_MICROS);
+        return runOnAllSnapshots(operation, sinceMicros)
+                .handle((results, failure) -> failure == null ? Optional.of(results) : Optional.empty());
+    }
+
+    private CompletableFuture<List<ReadResult>> runOnAllSnapshots(CutOperation operation, long sinceMicros) {
+        List<CompletableFuture<@Nullable ReadResult>> results = new ArrayList<>();
+        for (SnapshotId id : snapshots.listIds()) {
+            ReadRequest read = request.withSnapshots(SnapshotRetention.CUT, List.of(id));
+            results.add(router.startRead(id.viewRange(), new RangeRequest.CutPaging(read, operation, sinceMicros)));
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> results.stream()
+                        .flatMap(result -> Stream.ofNullable(result.resultNow()))
+                        .toList());
     }
 
     private @Nullable SnapshotId findSnapshotId(int viewRange) {

@@ -3,6 +3,9 @@ package io.rangeview.coordinator;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RetainedCut;
+import io.rangeview.request.ViewKeyChange;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +24,12 @@ public interface ViewCut {
 
     /** Returns true only if no key of the cut's partitions has been deleted since {@code earlierCut}, so that no row has moved. */
     CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut);
+
+    /**
+     * Returns, with plain keys and in any order, at least the changes of the cut's partitions since {@code earlierCut} and since the cluster time
+     * {@code originMicros}. The result is empty if a replica lacks that history.
+     */
+    CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(RetainedCut earlierCut, long originMicros);
 
     /** Releases the snapshots, without waiting. */
     void close();

@@ -7,5 +7,7 @@ public enum CutOperation {
     /** Starts a later page. It fails with {@code EXPIRED_PAGE} if the snapshot is lost, older than {@code max_staleness}, or precedes a rebuild. */
     RESUME,
     /** Fails with {@code EXPIRED_PAGE} if a key of the snapshot's partitions may have been deleted since the request's time. */
-    CHECK_DELETES
+    CHECK_DELETES,
+    /** Returns as its rows the {@link ViewKeyChange}s of the snapshot's partitions since that time, or fails with {@code EXPIRED_PAGE}. */
+    LIST_CHANGES
 }

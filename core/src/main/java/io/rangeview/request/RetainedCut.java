@@ -15,6 +15,16 @@ public record RetainedCut(List<Member> members) implements Encodable {
         return members.stream().map(Member::id).toList();
     }
 
+    /** Returns the cluster time before which the cut has every committed write. */
+    public long getProvenMicros() {
+        return listIds().stream().mapToLong(SnapshotId::provenMicros).min().orElse(0);
+    }
+
+    /** Returns the cluster time after which the cut has no committed write. */
+    public long getOpenMicros() {
+        return listIds().stream().mapToLong(SnapshotId::openMicros).max().orElse(Long.MAX_VALUE);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeList(members, (member, output) -> {

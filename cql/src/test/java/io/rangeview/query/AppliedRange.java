@@ -12,6 +12,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.request.ViewKeyChange;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
@@ -39,10 +40,13 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
 import io.rangeview.table.state.RangeState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** All base rows in one range, changed and read by the production code, without Raft. Each read computes its view. */
@@ -52,6 +56,7 @@ final class AppliedRange {
     private final SortedMapStore store = new SortedMapStore();
     private final RangeState state = new RangeState(KEYSPACE, 0, AppliedPosition.EMPTY);
     private final Map<SnapshotId, StoreReader> snapshotsById = new HashMap<>();
+    private final NavigableMap<Long, List<ViewKeyChange>> keyChangesByMicros = new TreeMap<>();
     private long nextSnapshotNumber;
     private long nowMicros = QueryFixture.NOW.toEpochMilli() * 1000;
     private long viewDeltaCount;
@@ -59,6 +64,12 @@ final class AppliedRange {
 
     void advanceTime(Duration duration) {
         nowMicros += TimeUnit.MICROSECONDS.convert(duration);
+    }
+
+    List<ViewKeyChange> listKeyChanges(long sinceMicros) {
+        return keyChangesByMicros.tailMap(sinceMicros).values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     long getNowMicros() {
@@ -152,6 +163,12 @@ final class AppliedRange {
         batch.deltas()
                 .forEach(delta ->
                         RowMutation.readFrom(new ByteReader(delta.mutation().toBytes())));
+        batch.deltas().stream()
+                .map(delta -> delta.mutation())
+                .filter(row -> row.baseKeyHash() != RowMutation.NO_HASH)
+                .forEach(row -> keyChangesByMicros
+                        .computeIfAbsent(nowMicros, _ -> new ArrayList<>())
+                        .add(new ViewKeyChange(row.key(), row.getRowId(), row.record() == null)));
         viewDeltaCount += batch.deltas().size();
         return batch.outcomes();
     }

@@ -106,6 +106,88 @@ final class CutPagingTest {
         assertThat(ids).containsExactly(3, 4, 5, 6, 7, 8);
     }
 
+    @ParameterizedTest(name = "row {0} to depot {1}")
+    @CsvSource({"1, 2", "0, 1"})
+    void historyShowsACrossing(int id, int depot) {
+        moveRow(0, 2);
+        startHistory();
+        readPage(4);
+        moveRow(id, depot);
+        expireCut(false);
+
+        assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+    }
+
+    @Test
+    void continuesWithoutItsSnapshotsAfterDeletesAndInsertsThatCrossNoBoundary() {
+        startHistory();
+        readPage(2);
+        fixture.executeQuery("DELETE FROM loads WHERE id = 1");
+        moveRow(0, 1);
+        moveRow(9, 2);
+        moveRow(3, 2);
+        expireCut(true);
+
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 4, 3, 5, 6, 7, 8, 9);
+    }
+
+    @ParameterizedTest(name = "a processed row returns: {0}")
+    @ValueSource(booleans = {false, true})
+    void workerRemovesMoreRowsThanAPagingStateLists(boolean hasReturn) {
+        fixture.database.maxRowsPerRead = Integer.MAX_VALUE;
+        IntStream.range(-2100, 0).forEach(id -> moveRow(id, 1));
+        startHistory();
+        readPage(2100);
+        ids.forEach(id -> moveRow((int) id, 3));
+        expireCut(false);
+        ids.clear();
+        readPage(1);
+        moveRow(hasReturn ? -1 : 9, 2);
+        expireCut(false);
+
+        if (hasReturn) {
+            assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+        } else {
+            readPage(100);
+            assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUERY, "SELECT id FROM by_arrival WHERE depot IN (1, 2)"})
+    void historyShowsTheReturnOfARowThatAComparisonHasFoundRemoved(String statement) {
+        query = statement;
+        readPage(3);
+        moveRow(1, 3);
+        expireCut(false);
+        readPage(1);
+        startHistory();
+        moveRow(1, 2);
+        expireCut(true);
+
+        assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+    }
+
+    @Test
+    void laterPageReadsTheCurrentRowsIfNoRowHasCrossed() {
+        startHistory();
+        readPage(2);
+        moveRow(9, 2);
+        fixture.database.clusterTime = QueryFixture.NOW.plusSeconds(3);
+
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    private void startHistory() {
+        fixture.database.hasKeyHistory = true;
+        fixture.database.advanceTime(Duration.ofSeconds(1));
+    }
+
     private void expireCut(boolean losesSnapshots) {
         if (losesSnapshots) {
             fixture.database.loseSnapshots();

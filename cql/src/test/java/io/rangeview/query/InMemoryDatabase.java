@@ -27,6 +27,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.request.ViewKeyChange;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
@@ -42,6 +43,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SortedMap;
@@ -96,6 +98,10 @@ final class InMemoryDatabase implements Database {
 
     boolean canConfirmRoles = true;
     boolean supportsViewCuts = true;
+
+    /** Whether cuts list their key changes, which must be those of a view without buckets. */
+    boolean hasKeyHistory;
+
     boolean isClockSynchronized = true;
     long timeUncertaintyMicros;
 
@@ -315,7 +321,7 @@ final class InMemoryDatabase implements Database {
         range.releaseAllSnapshots();
     }
 
-    /** It has no history of deletes, and expires after the default {@code max_staleness}. */
+    /** It expires after the default {@code max_staleness}. */
     private final class InMemoryCut implements ViewCut {
         private final SnapshotId id;
         private final Predicate<byte[]> keyFilter;
@@ -349,6 +355,14 @@ final class InMemoryDatabase implements Database {
         @Override
         public CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut) {
             return CompletableFuture.completedFuture(false);
+        }
+
+        @Override
+        public CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(
+                RetainedCut earlierCut, long originMicros) {
+            return CompletableFuture.completedFuture(Optional.of(Math.min(originMicros, earlierCut.getProvenMicros()))
+                    .filter(_ -> hasKeyHistory)
+                    .map(range::listKeyChanges));
         }
 
         @Override

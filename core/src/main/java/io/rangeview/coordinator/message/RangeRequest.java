@@ -78,7 +78,7 @@ public sealed interface RangeRequest extends Encodable {
     /**
      * Applies {@code operation} to the snapshot of a cut that {@code read} names. It needs feature version 7.
      *
-     * @param sinceMicros the cluster time of {@link CutOperation#CHECK_DELETES}, and otherwise 0
+     * @param sinceMicros the cluster time at which the history of {@code operation} starts, or 0 if it needs none
      */
     record CutPaging(ReadRequest read, CutOperation operation, long sinceMicros) implements RangeRequest {
         @Override

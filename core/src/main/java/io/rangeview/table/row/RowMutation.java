@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param record the new record, or null to delete the row
  * @param largeValues the large cells to store
  * @param removedLargeColumnIds the large cells to delete
- * @param baseKeyHash identifies the base row of a live insert or delete in a view whose rows can move within their partition, and is
- *     {@link #NO_HASH} otherwise. Only feeds encode it
+ * @param baseKeyHash identifies the base row of a live insert or delete in a view whose rows can move, and is
+ *     {@link #NO_HASH} otherwise. It is odd if they can move within their partition. Only feeds encode it
  */
 public record RowMutation(
         byte[] key,
@@ -85,6 +85,20 @@ public record RowMutation(
     /** As {@link #createReplacement}, for a view row. */
     public static RowMutation createPut(ViewRow row, List<Integer> oldLargeColumnIds, ValueLoader loader) {
         return createReplacement(row.key(), row.record(), oldLargeColumnIds, row.cells(), loader);
+    }
+
+    /** Returns the {@link #getRowId} of the view rows of the base row at {@code baseKey}. */
+    public static long computeRowId(byte[] baseKey) {
+        return Hashes.hashBytes(baseKey) >>> 3;
+    }
+
+    /** Returns the bits of {@link #baseKeyHash} that do not depend on the view. */
+    public long getRowId() {
+        return baseKeyHash >>> 2;
+    }
+
+    public boolean mayMoveWithinPartition() {
+        return (baseKeyHash & 1) != 0;
     }
 
     public RowMutation withBaseKeyHash(long hash) {

@@ -45,6 +45,7 @@ public final class ViewFunction {
     private final ViewFilter filter;
     private final boolean needsKeySuffix;
     private final boolean hasMutableClustering;
+    private final boolean hasMutablePartitionKey;
     private final @Nullable ViewBuckets buckets;
     private final @Nullable IndexFunction indexFunction;
 
@@ -59,6 +60,7 @@ public final class ViewFunction {
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
         this.needsKeySuffix = needsKeySuffix(baseTable, view);
         this.hasMutableClustering = hasMutableClustering(baseTable, view);
+        this.hasMutablePartitionKey = hasMutablePartitionKey(baseTable, view);
     }
 
     /** Returns whether each key of {@code view} ends with the partition prefix of its base row. */
@@ -89,7 +91,10 @@ public final class ViewFunction {
 
     /** Returns the {@link RowMutation#baseKeyHash} for an insert or delete of the base row at {@code baseKey}. */
     public long hashBaseKey(byte[] baseKey) {
-        return hasMutableClustering ? (Hashes.hashBytes(baseKey) >>> 1) | 1 : RowMutation.NO_HASH;
+        if (hasMutableClustering) {
+            return (Hashes.hashBytes(baseKey) >>> 1) | 1;
+        }
+        return hasMutablePartitionKey ? (RowMutation.computeRowId(baseKey) << 2) | 2 : RowMutation.NO_HASH;
     }
 
     public Table getView() {

@@ -17,6 +17,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -180,9 +181,27 @@ public final class ViewReader {
                                         .allowsPreviousSnapshot(
                                                 snapshot, gate.getStatus(view.id(), range), maxStalenessNanos))
                         && retainCut(id, reader, maxStalenessNanos, true);
+            case LIST_CHANGES -> throw new IllegalArgumentException("LIST_CHANGES needs listKeyChanges");
             case CHECK_DELETES -> snapshot.getKeyRanges().stream().noneMatch(keys -> mayHaveDeleted(keys, sinceMicros));
         };
         return isSuccessful ? Reply.DONE : new Reply.Failure(RequestException.createExpiredPage());
+    }
+
+    /** Answers {@link CutOperation#LIST_CHANGES}. */
+    public void listKeyChanges(ReadRequest request, long sinceMicros, Consumer<Reply> callback) {
+        ViewSnapshot snapshot =
+                retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
+        RangeLayout layout = shardMetadata.get().getLayout();
+        Supplier<Reply> task = () -> {
+            byte[] changes = snapshot == null
+                    ? null
+                    : gate.getMoveHistory()
+                            .encodeKeyChanges(snapshot.getKeyRanges(), layout, sinceMicros, runtime.clusterClock());
+            return changes == null
+                    ? new Reply.Failure(RequestException.createExpiredPage())
+                    : new Reply.Success(new ReadResult(0, changes, null, List.of()));
+        };
+        runtime.foregroundWorkers().submit(task, callback);
     }
 
     /** Returns whether the snapshot is retained. The cuts of unfinished reads must leave memory for new ones. */

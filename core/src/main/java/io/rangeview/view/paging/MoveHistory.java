@@ -1,7 +1,9 @@
 package io.rangeview.view.paging;
 
+import io.rangeview.request.CutKeys;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowMutation;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,8 @@ public final class MoveHistory {
 
     /** The latest time of a catch-up frame, which omits the keys that a row had in between. */
     private final Long2LongHashMap catchUpMicrosByViewId = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final KeyChangeLog keyChangeLog = new KeyChangeLog();
 
     /** Oldest first. */
     private final ArrayDeque<RowReturn> rowReturns = new ArrayDeque<>();
@@ -149,9 +154,50 @@ public final class MoveHistory {
         boolean isOneToken = RowKeys.getToken(keys.end()) - 1 == partition.token();
         long deleteMicros =
                 isOneToken ? deleteMicrosBySlot.get(partition.getSlot()) : deleteMicrosByViewId.get(partition.viewId());
-        return mayHaveMatchingMove(viewRange, keys.start(), sinceClusterMicros, clock, _ -> true)
-                || Math.max(deleteMicros, catchUpMicrosByViewId.get(partition.viewId()))
-                        >= sinceClusterMicros - maxClockOffsetMicros;
+        OptionalLong sinceMicros = findRecordedMicros(viewRange, keys.start(), sinceClusterMicros, clock);
+        return sinceMicros.isEmpty() || deleteMicros >= sinceMicros.getAsLong();
+    }
+
+    /** Returns {@code sinceClusterMicros} as a time of this history, if all later changes of the view range of {@code key} have come in live frames. */
+    private synchronized OptionalLong findRecordedMicros(
+            int viewRange, byte[] key, long sinceClusterMicros, ClusterClock clock) {
+        int viewId = RowKeys.getTableId(key);
+        OptionalLong sinceMicros = toHistoryMicros(viewId, viewRange, sinceClusterMicros, clock);
+        return sinceMicros.isPresent() && catchUpMicrosByViewId.get(viewId) < sinceMicros.getAsLong()
+                ? sinceMicros
+                : OptionalLong.empty();
+    }
+
+    /** The result is empty unless the history of the view range had started by {@code sinceClusterMicros}. */
+    private OptionalLong toHistoryMicros(int viewId, int viewRange, long sinceClusterMicros, ClusterClock clock) {
+        recordClockOffset(clock);
+        Long2LongHashMap startMicrosByRange = startMicrosByViewAndRange.get(viewId);
+        if (startMicrosByRange == null || !clock.isSynchronized()) {
+            return OptionalLong.empty();
+        }
+        long sinceMicros = sinceClusterMicros - maxClockOffsetMicros;
+        return sinceMicros > clock.getMonotonicMicros() || startMicrosByRange.get(viewRange) >= sinceMicros
+                ? OptionalLong.empty()
+                : OptionalLong.of(sinceMicros);
+    }
+
+    /** As {@link KeyChangeLog#encodeChanges}, for {@code keyRanges} that are each within one view range. It also returns null after a gap in the live frames. */
+    public byte @Nullable [] encodeKeyChanges(
+            List<KeyRange> keyRanges, RangeLayout layout, long sinceClusterMicros, ClusterClock clock) {
+        long sinceMicros = Long.MAX_VALUE;
+        for (KeyRange keys : keyRanges) {
+            int viewRange = layout.getRange(RowKeys.getToken(keys.start()));
+            OptionalLong recordedMicros = findRecordedMicros(viewRange, keys.start(), sinceClusterMicros, clock);
+            if (recordedMicros.isEmpty()) {
+                return null;
+            }
+            sinceMicros = Math.min(sinceMicros, recordedMicros.getAsLong());
+        }
+        return keyChangeLog.encodeChanges(new CutKeys(keyRanges), sinceMicros);
+    }
+
+    public KeyChangeLog getKeyChangeLog() {
+        return keyChangeLog;
     }
 
     /** Records the move of a row between two keys of one partition. */
@@ -270,19 +316,14 @@ public final class MoveHistory {
 
     private boolean mayHaveMatchingMove(
             int viewRange, byte[] key, long sinceClusterMicros, ClusterClock clock, Predicate<Move> filter) {
-        recordClockOffset(clock);
         PartitionId partition = PartitionId.fromKey(key);
-        Long2LongHashMap startMicrosByRange = startMicrosByViewAndRange.get(partition.viewId());
-        if (startMicrosByRange == null || !clock.isSynchronized()) {
+        OptionalLong historyMicros = toHistoryMicros(partition.viewId(), viewRange, sinceClusterMicros, clock);
+        if (historyMicros.isEmpty()) {
             return true;
         }
-
-        long sinceMicros = sinceClusterMicros - maxClockOffsetMicros;
+        long sinceMicros = historyMicros.getAsLong();
         ArrayDeque<Move> moves = movesByPartition.get(partition);
-
-        return sinceMicros > clock.getMonotonicMicros()
-                || startMicrosByRange.get(viewRange) >= sinceMicros
-                || unknownMoveMicrosBySlot.get(partition.getSlot()) >= sinceMicros
+        return unknownMoveMicrosBySlot.get(partition.getSlot()) >= sinceMicros
                 || (moves != null
                         && moves.stream().anyMatch(move -> move.timeMicros() >= sinceMicros && filter.test(move)));
     }

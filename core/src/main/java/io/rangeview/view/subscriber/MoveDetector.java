@@ -10,8 +10,9 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
     void recordLiveRows(IncomingFeed feed, List<RowMutation> rows) {
         long nowMicros = getNowMicros();
         history.recordDeletes(rows, nowMicros);
+        history.getKeyChangeLog().addRows(rows, nowMicros);
         for (RowMutation row : rows) {
-            if (row.baseKeyHash() == RowMutation.NO_HASH) {
+            if (!row.mayMoveWithinPartition()) {
                 continue;
             }
             if (row.record() == null) {

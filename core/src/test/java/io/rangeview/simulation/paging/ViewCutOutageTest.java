@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.ViewCut;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.RetainedCut;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -141,6 +143,23 @@ final class ViewCutOutageTest {
     }
 
     @Test
+    void cutThatLacksAViewRangeProvesNothingAboutMoves() {
+        createView(RAISED_STALENESS_MILLIS);
+        cluster.runFor(Duration.ofSeconds(20));
+        RetainedCut retained = openCut().retainSnapshots();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isTrue();
+        replicas.forEach(Machine::crash);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained)))
+                .as("proof of a partial cut")
+                .isFalse();
+        assertThat(cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE)))
+                .isEmpty();
+    }
+
+    @Test
     void releasesTheSnapshotsOfAnIsolatedNode() {
         createView(RAISED_STALENESS_MILLIS);
         cluster.runFor(Duration.ofSeconds(6));
@@ -154,6 +173,15 @@ final class ViewCutOutageTest {
         readIds(laggingMachine, localDrivers);
 
         assertSnapshotsAreReleased();
+    }
+
+    private ViewCut openCut() {
+        List<KeyRange> keyRanges = listAllDrivers().stream().map(this::getKeys).toList();
+        return cluster.waitFor(cluster.call(otherMachine, node -> {
+            long schemaVersion = node.getDatabase().getMetadata().schema().version();
+            ReadRequest request = ModelRow.createRequest(view, schemaVersion, keyRanges.getFirst(), false, 1, false);
+            return node.getDatabase().openViewCut(request, keyRanges);
+        }));
     }
 
     private void createView(long maxStalenessMillis) {

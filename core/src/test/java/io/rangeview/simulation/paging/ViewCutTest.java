@@ -10,6 +10,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RetainedCut;
 import io.rangeview.request.RowOperation;
+import io.rangeview.request.ViewKeyChange;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -175,6 +176,29 @@ final class ViewCutTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isFalse();
+        assertThat(cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE)))
+                .isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {1, 3})
+    void listsBothKeysOfAMove(int bucketCount) {
+        createView(bucketCount, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        writeRow(0, 1);
+        cluster.runFor(Duration.ofMinutes(2));
+
+        List<ViewKeyChange> changes = cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE))
+                .orElseThrow();
+
+        assertThat(changes).extracting(ViewKeyChange::isDelete).containsOnly(true, false);
+        assertThat(changes)
+                .allMatch(change -> change.rowId() == changes.getFirst().rowId());
+        assertThat(changes)
+                .allMatch(change -> KeyRange.ofPrefix(RowKeys.encodeRowKey(
+                                view, List.of(Values.encodeInt(change.isDelete() ? 0 : 1)), List.of()))
+                        .contains(change.key()));
     }
 
     private void writeRow(int id, int driver) {

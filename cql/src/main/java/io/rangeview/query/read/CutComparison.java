@@ -3,7 +3,6 @@ package io.rangeview.query.read;
 import io.rangeview.coordinator.ViewCut;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -14,7 +13,7 @@ import org.agrona.collections.LongHashSet;
  * uses the first of these proofs that holds, and otherwise fails with {@code EXPIRED_PAGE}.
  *
  * <ol>
- *   <li>No key of the selected partitions has been deleted in between. That reads no rows.
+ *   <li>The replicas have the history of the selected partitions, and it passes a {@link KeyChangeCheck}.
  *   <li>The earlier keys have the cursor's digest in the new cut.
  *   <li>The previous cut is still retained. The rows that have entered the earlier keys were not among its later ones.
  * </ol>
@@ -24,9 +23,6 @@ import org.agrona.collections.LongHashSet;
 final class CutComparison {
     /** Bounds the memory of the third proof. */
     static final int MAX_EARLIER_ROW_COUNT = 250_000;
-
-    /** Bounds the size of a paging state. */
-    static final int MAX_DEPARTED_ROW_COUNT = 2048;
 
     /** Bounds the duration of each search among the later keys. */
     private static final int MAX_LATER_ROW_COUNT = 1_000_000;
@@ -41,6 +37,7 @@ final class CutComparison {
     private final List<KeyRange> earlierRanges;
     private final List<KeyRange> laterRanges;
     private final ScanMemory memory;
+    private final KeyChangeCheck keyChangeCheck;
 
     /** The earlier rows of the new cut, and then only those that the previous cut lacks there. */
     private final LongHashSet arrivedRowHashes = new LongHashSet();
@@ -49,7 +46,7 @@ final class CutComparison {
     private long rowDigest;
 
     /** The components of the {@link CutCursor} in the new cut. */
-    record Result(long rowDigest, List<Long> departedRowHashes) {}
+    record Result(long rowDigest, RemovedRows removedRows) {}
 
     CutComparison(CutScanner cuts, ScanPosition boundary, CutCursor cursor, ViewCut previousCut, ViewCut newCut) {
         List<KeyRange> ranges = cuts.ranges();
@@ -58,21 +55,29 @@ final class CutComparison {
         this.newCut = newCut;
         this.digester = cuts.createDigester();
         this.hasDigest = !cuts.select().limitsPartitions();
-        this.earlierRanges = new ScanPosition(0, ranges.getFirst()).listKeysUpTo(boundary, ranges, false);
-        this.laterRanges = new ArrayList<>(ranges.subList(boundary.rangeIndex(), ranges.size()));
+        this.earlierRanges = boundary.listEarlierKeys(ranges);
+        this.laterRanges = boundary.listLaterKeys(ranges);
         this.memory = new ScanMemory(cuts.attempt().execution().resultMemory());
-        laterRanges.set(0, boundary.remainingKeys());
-        departedRowHashes.addAll(cursor.departedRowHashes());
+        this.keyChangeCheck = new KeyChangeCheck(ranges, boundary, cursor, newCut);
+        departedRowHashes.addAll(cursor.removedRows().rowIds());
     }
 
     CompletableFuture<Result> compareCuts() {
-        return newCut.hasAllKeysOf(cursor.cut())
-                .thenCompose(hasAllKeys -> {
-                    rowDigest = hasAllKeys ? cursor.rowDigest() : 0;
-                    return hasAllKeys ? CompletableFuture.completedFuture(null) : compareEarlierRows();
-                })
+        return keyChangeCheck
+                .checkChanges()
+                .thenCompose(removedRows -> removedRows
+                        .map(rows -> CompletableFuture.completedFuture(new Result(cursor.rowDigest(), rows)))
+                        .orElseGet(this::compareRows));
+    }
+
+    private CompletableFuture<Result> compareRows() {
+        requireProof(cursor.removedRows().isComplete());
+        return compareEarlierRows()
                 .thenCompose(_ -> checkLaterRows(newCut, departedRowHashes))
-                .thenApply(_ -> new Result(rowDigest, List.copyOf(departedRowHashes)))
+                .thenApply(_ -> new Result(
+                        rowDigest,
+                        cursor.removedRows()
+                                .addRows(departedRowHashes, cursor.cut().getProvenMicros())))
                 .whenComplete((_, _) -> memory.releaseBytes());
     }
 
@@ -103,7 +108,7 @@ final class CutComparison {
     private void addPreviousRow(long hash) {
         if (!arrivedRowHashes.remove(hash)) {
             departedRowHashes.add(hash);
-            requireProof(departedRowHashes.size() <= MAX_DEPARTED_ROW_COUNT);
+            requireProof(departedRowHashes.size() <= MAX_EARLIER_ROW_COUNT);
         }
     }
 

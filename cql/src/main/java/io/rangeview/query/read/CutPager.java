@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.coordinator.ViewCut;
+import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.read.PageRestartException.UnusablePreviousSnapshot;
 import io.rangeview.request.RequestException;
@@ -17,26 +18,51 @@ import java.util.function.Supplier;
  * Makes one attempt to read a page of an {@code IN} on a view's partition key, so that all pages return each row that stays in the selected keys
  * once.
  *
- * <p>Each page continues in the cut of the previous one. Once that is older than {@code max_staleness} or lost, the page takes a new cut, which
- * must pass a {@link CutComparison}. See journal/bugs/paging/row-moving-between-partitions.md.
+ * <p>A page takes a new cut if a {@link KeyChangeCheck} allows that, and otherwise continues in the cut of the previous one. Once that is older than
+ * {@code max_staleness} or lost, a new cut must pass a {@link CutComparison}. See journal/bugs/paging/row-moving-between-partitions.md.
  */
 record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
 
+    /** A younger cut is about as fresh as a new one. */
+    private static final long MIN_REFRESH_AGE_MICROS = 1_000_000;
+
     CompletableFuture<ScannedPage> readFirstPage() {
-        return scanNewCut(cut -> scanPage(cut, 0, List.of(), cut::retainSnapshots));
+        return scanNewCut(cut -> scanPage(cut, 0, RemovedRows.NONE, cut::retainSnapshots));
     }
 
     CompletableFuture<ScannedPage> readLaterPage(CutCursor cursor) {
         ViewCut previousCut = cuts.findCut(cursor.cut());
-        return cuts.attempt().verifiesEarlierRows()
-                ? replaceCut(previousCut, cursor)
-                : continueCut(previousCut, cursor);
+        if (cuts.attempt().verifiesEarlierRows()) {
+            return replaceCut(
+                    previousCut, cut -> new CutComparison(cuts, start, cursor, previousCut, cut).compareCuts());
+        }
+        if (!isRefreshDue(cursor.cut())) {
+            return continueCut(previousCut, cursor);
+        }
+        return replaceCut(previousCut, cut -> checkKeyChanges(cursor, cut))
+                .exceptionallyCompose(failure -> isCutUnusable(failure)
+                        ? continueCut(previousCut, cursor)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean isRefreshDue(RetainedCut cut) {
+        Execution execution = cuts.attempt().execution();
+        return execution.options().isSerial()
+                || execution.database().findClusterTimeMicros().orElse(0) - MIN_REFRESH_AGE_MICROS
+                        >= cut.getOpenMicros();
+    }
+
+    private CompletableFuture<CutComparison.Result> checkKeyChanges(CutCursor cursor, ViewCut newCut) {
+        return new KeyChangeCheck(cuts.ranges(), start, cursor, newCut)
+                .checkChanges()
+                .thenApply(removedRows -> new CutComparison.Result(
+                        cursor.rowDigest(), removedRows.orElseThrow(RequestException::createExpiredPage)));
     }
 
     /** The cut outlasts a failed page, which the client may repeat. */
     private CompletableFuture<ScannedPage> continueCut(ViewCut cut, CutCursor cursor) {
         return cut.resumeSnapshots()
-                .thenCompose(_ -> scanPage(cut, cursor.rowDigest(), cursor.departedRowHashes(), cursor::cut))
+                .thenCompose(_ -> scanPage(cut, cursor.rowDigest(), cursor.removedRows(), cursor::cut))
                 .whenComplete((page, failure) -> {
                     if (failure == null && page.end() == null) {
                         cut.close();
@@ -48,11 +74,12 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
                                 : failure));
     }
 
-    private CompletableFuture<ScannedPage> replaceCut(ViewCut previousCut, CutCursor cursor) {
-        return scanNewCut(cut -> new CutComparison(cuts, start, cursor, previousCut, cut)
-                        .compareCuts()
+    private CompletableFuture<ScannedPage> replaceCut(
+            ViewCut previousCut, Function<ViewCut, CompletableFuture<CutComparison.Result>> comparator) {
+        return scanNewCut(cut -> comparator
+                        .apply(cut)
                         .thenCompose(result ->
-                                scanPage(cut, result.rowDigest(), result.departedRowHashes(), cut::retainSnapshots)))
+                                scanPage(cut, result.rowDigest(), result.removedRows(), cut::retainSnapshots)))
                 .thenApply(page -> {
                     previousCut.close();
                     return page;
@@ -74,7 +101,7 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     }
 
     private CompletableFuture<ScannedPage> scanPage(
-            ViewCut cut, long earlierDigest, List<Long> departedRowHashes, Supplier<RetainedCut> retainer) {
+            ViewCut cut, long earlierDigest, RemovedRows removedRows, Supplier<RetainedCut> retainer) {
         return scanner.apply(cuts.createSnapshots(cut)).thenCompose(page -> {
             ScanPosition end = page.end();
             if (end == null) {
@@ -91,7 +118,7 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
                             page.rows().releaseMemory();
                         }
                     })
-                    .thenApply(_ -> page.withCursor(new CutCursor(retainer.get(), digest.get(), departedRowHashes)));
+                    .thenApply(_ -> page.withCursor(new CutCursor(retainer.get(), digest.get(), removedRows)));
         });
     }
 }

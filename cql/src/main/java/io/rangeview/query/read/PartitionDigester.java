@@ -7,13 +7,15 @@ import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.RowMutation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 
 /**
  * Sums the hashes of the base primary keys of a view partition's rows, in one snapshot for each bucket. If a new snapshot has the
@@ -26,11 +28,13 @@ final class PartitionDigester {
 
     private final Execution execution;
     private final Table view;
+    private final Table baseTable;
     private final List<ReadRequest.Selector> selectors;
 
     PartitionDigester(Execution execution, Table view, Table baseTable) {
         this.execution = execution;
         this.view = view;
+        this.baseTable = baseTable;
         this.selectors = baseTable.getPrimaryKey().stream()
                 .map(column -> new ReadRequest.Selector(column.id(), false))
                 .toList();
@@ -50,9 +54,7 @@ final class PartitionDigester {
             PartitionCursor cursor, KeyRange keys, SnapshotRetention retention) {
         ReadRequest request = createRequest(keys).withSnapshots(retention, cursor.snapshotIds());
         return execution.database().read(request).thenCompose(result -> {
-            PartitionCursor next = new PartitionCursor(
-                    result.snapshotIds(),
-                    cursor.rowDigest() + listRowHashes(result).sum());
+            PartitionCursor next = new PartitionCursor(result.snapshotIds(), cursor.rowDigest() + sumRowHashes(result));
             KeyRange remainingKeys = result.remainingKeys();
             return remainingKeys == null
                     ? CompletableFuture.completedFuture(next)
@@ -60,12 +62,12 @@ final class PartitionDigester {
         });
     }
 
-    /** Passes the hash of each row of {@code ranges} in {@code cut} to {@code visitor}. See {@link UnorderedScan#scanRanges} for the result. */
+    /** Passes the {@link RowMutation#getRowId} of each row of {@code ranges} in {@code cut} to {@code visitor}. See {@link UnorderedScan#scanRanges} for the result. */
     CompletableFuture<Long> visitRowHashes(ViewCut cut, List<KeyRange> ranges, long maxRowCount, LongConsumer visitor) {
         return new UnorderedScan(
                         ranges,
                         keys -> cut.read(createRequest(keys)),
-                        result -> listRowHashes(result).forEach(visitor),
+                        result -> visitRowIds(result, visitor),
                         maxRowCount)
                 .scanRanges();
     }
@@ -82,14 +84,25 @@ final class PartitionDigester {
                 .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
     }
 
-    private LongStream listRowHashes(ReadResult result) {
+    private void visitRowIds(ReadResult result, LongConsumer visitor) {
         ByteReader reader = new ByteReader(result.rows());
-        long[] hashes = new long[result.rowCount()];
+        int partitionKeySize = baseTable.partitionKey().size();
+        for (int rowIndex = 0; rowIndex < result.rowCount(); rowIndex++) {
+            List<byte[]> values = new ArrayList<>(selectors.size());
+            selectors.forEach(_ -> values.add(reader.readRaw(Math.max(0, reader.readInt()))));
+            visitor.accept(RowMutation.computeRowId(RowKeys.encodeRowKey(
+                    baseTable, values.subList(0, partitionKeySize), values.subList(partitionKeySize, values.size()))));
+        }
+    }
+
+    private long sumRowHashes(ReadResult result) {
+        ByteReader reader = new ByteReader(result.rows());
+        long sum = 0;
         for (int rowIndex = 0; rowIndex < result.rowCount(); rowIndex++) {
             int rowOffset = reader.getPosition();
             selectors.forEach(_ -> reader.skip(Math.max(0, reader.readInt())));
-            hashes[rowIndex] = Hashes.hashBytes(Arrays.copyOfRange(result.rows(), rowOffset, reader.getPosition()));
+            sum += Hashes.hashBytes(Arrays.copyOfRange(result.rows(), rowOffset, reader.getPosition()));
         }
-        return Arrays.stream(hashes);
+        return sum;
     }
 }

@@ -20,6 +20,17 @@ record ScanPosition(int rangeIndex, KeyRange remainingKeys) {
         return scannedRanges;
     }
 
+    /** Returns the parts of {@code ranges} that a forward scan reads before this position. */
+    List<KeyRange> listEarlierKeys(List<KeyRange> ranges) {
+        return new ScanPosition(0, ranges.getFirst()).listKeysUpTo(this, ranges, false);
+    }
+
+    List<KeyRange> listLaterKeys(List<KeyRange> ranges) {
+        List<KeyRange> laterRanges = new ArrayList<>(ranges.subList(rangeIndex, ranges.size()));
+        laterRanges.set(0, remainingKeys);
+        return laterRanges;
+    }
+
     /** Returns the part of {@code keys} that starts at {@code resumeKey}, or ends there in a reversed scan. */
     static KeyRange narrowKeys(KeyRange keys, byte[] resumeKey, boolean isReversed) {
         return keys.intersect(isReversed ? keys.withEnd(resumeKey) : keys.withStart(resumeKey));

@@ -1,0 +1,86 @@
+package io.rangeview.view.paging;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.request.CutKeys;
+import io.rangeview.request.ViewKeyChange;
+import io.rangeview.table.row.RowMutation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latest inserts and deletes of one node's views whose rows can move. Times are those of {@link MoveHistory}. Thread-safe. */
+public final class KeyChangeLog {
+    private static final int MAX_BYTES = 8 << 20;
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final int MAX_RESULT_BYTES = 2 << 20;
+
+    /** The full chunks, oldest first. */
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+
+    private final ByteWriter writer = new ByteWriter();
+    private long latestMicros = Long.MIN_VALUE;
+    private long evictedMicros = Long.MIN_VALUE;
+    private long byteCount;
+
+    /** Each entry is a time and a {@link ViewKeyChange}. None is after {@code latestMicros}. */
+    private record Chunk(byte[] entries, long latestMicros) {}
+
+    /** Takes the rows of a live frame. */
+    public synchronized void addRows(List<RowMutation> rows, long nowMicros) {
+        latestMicros = Math.max(latestMicros, nowMicros);
+        for (RowMutation row : rows) {
+            if (row.baseKeyHash() != RowMutation.NO_HASH) {
+                new ViewKeyChange(row.key(), row.getRowId(), row.record() == null).writeTo(writer.writeLong(nowMicros));
+            }
+            if (writer.getLength() >= CHUNK_BYTES) {
+                finishChunk();
+            }
+        }
+    }
+
+    /** Returns the encoded changes of {@code keys} from {@code sinceMicros} on, or null if some are evicted or they exceed the result limit. */
+    public byte @Nullable [] encodeChanges(CutKeys keys, long sinceMicros) {
+        List<Chunk> recentChunks = listChunks(sinceMicros);
+        if (recentChunks == null) {
+            return null;
+        }
+        ByteWriter result = new ByteWriter();
+        for (Chunk chunk : recentChunks) {
+            ByteReader reader = new ByteReader(chunk.entries());
+            while (reader.hasRemaining()) {
+                long timeMicros = reader.readLong();
+                ViewKeyChange change = ViewKeyChange.readFrom(reader);
+                if (timeMicros >= sinceMicros && keys.containsKey(change.key())) {
+                    change.writeTo(result);
+                }
+            }
+            if (result.getLength() > MAX_RESULT_BYTES) {
+                return null;
+            }
+        }
+        return result.toByteArray();
+    }
+
+    private synchronized @Nullable List<Chunk> listChunks(long sinceMicros) {
+        if (evictedMicros >= sinceMicros) {
+            return null;
+        }
+        List<Chunk> recentChunks = new ArrayList<>(chunks);
+        recentChunks.add(new Chunk(writer.toByteArray(), latestMicros));
+        recentChunks.removeIf(chunk -> chunk.latestMicros() < sinceMicros);
+        return recentChunks;
+    }
+
+    private void finishChunk() {
+        chunks.addLast(new Chunk(writer.toByteArray(), latestMicros));
+        byteCount += writer.getLength();
+        writer.truncate(0);
+        while (byteCount > MAX_BYTES) {
+            Chunk oldest = chunks.removeFirst();
+            byteCount -= oldest.entries().length;
+            evictedMicros = oldest.latestMicros();
+        }
+    }
+}

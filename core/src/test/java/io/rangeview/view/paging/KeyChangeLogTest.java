@@ -1,0 +1,43 @@
+package io.rangeview.view.paging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.request.CutKeys;
+import io.rangeview.request.ViewKeyChange;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.table.row.RowMutation;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class KeyChangeLogTest {
+    private static final KeyRange KEYS = RowKeys.getTokenKeyRange(1, 5, 5);
+    private static final CutKeys CUT_KEYS = new CutKeys(List.of(KEYS));
+
+    private final KeyChangeLog log = new KeyChangeLog();
+
+    @Test
+    void listsTheChangesOfTheGivenKeysAndTimes() {
+        addDelete(KEYS.start(), 9);
+        addDelete(KEYS.end(), 10);
+        addDelete(KEYS.start(), 10);
+
+        assertThat(log.encodeChanges(CUT_KEYS, 10)).isEqualTo(new ViewKeyChange(KEYS.start(), 1, true).toBytes());
+    }
+
+    @Test
+    void listsNothingForATimeWhoseChangesAreEvicted() {
+        addDelete(KEYS.start(), 10);
+        for (int index = 0; index < 200; index++) {
+            addDelete(Arrays.copyOf(KEYS.end(), 50_000), 20 + index);
+        }
+
+        assertThat(log.encodeChanges(CUT_KEYS, 10)).isNull();
+        assertThat(log.encodeChanges(CUT_KEYS, 200)).isEmpty();
+    }
+
+    private void addDelete(byte[] key, long timeMicros) {
+        log.addRows(List.of(RowMutation.createDelete(key, List.of()).withBaseKeyHash(6)), timeMicros);
+    }
+}
