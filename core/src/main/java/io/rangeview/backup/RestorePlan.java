@@ -12,6 +12,7 @@ import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.StagedTables;
+import io.rangeview.schema.StalenessDecrease;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.TypeRules;
 import io.rangeview.schema.UserType;
@@ -172,8 +173,7 @@ public final class RestorePlan {
     /** Returns whether an isolated node may still serve a dropped view under a restored name, with a higher {@code max_staleness}. */
     boolean hasStalenessDecrease(Schema schema) {
         return Stream.concat(sourceTables.stream().map(this::renameTable), listRestoredViews(schema).stream())
-                .map(Table::getQualifiedName)
-                .anyMatch(schema.getStalenessDecreases()::containsKey);
+                .anyMatch(table -> StalenessDecrease.isAwaitedBy(table, schema));
     }
 
     private Table renameTable(Table table) {

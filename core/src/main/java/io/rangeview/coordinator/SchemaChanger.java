@@ -8,6 +8,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.IndexedTerm;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.StalenessDecrease;
 import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Objects;
@@ -129,6 +130,7 @@ final class SchemaChanger {
     /** Waits for the names that are new or have another bound, which a dropped view may have had, and for the columns whose index lookups may lag less after this change. */
     private CompletableFuture<Void> awaitChangedViews(Schema oldSchema, Schema newSchema) {
         Stream<String> viewNames = newSchema.listNamedTables().stream()
+                .filter(table -> table.isView() || StalenessDecrease.isAwaitedBy(table, newSchema))
                 .filter(table -> {
                     Table oldTable = oldSchema.findTable(table.keyspace(), table.name());
                     return oldTable == null

@@ -5,4 +5,10 @@ package io.rangeview.schema;
  *
  * @param schemaVersion the version of the latest decrease
  */
-public record StalenessDecrease(long schemaVersion, long formerMillis) {}
+public record StalenessDecrease(long schemaVersion, long formerMillis) {
+    /** Returns whether {@code table} must wait for a decrease of its name. A base table tolerates the default bound, as a new view does. */
+    public static boolean isAwaitedBy(Table table, Schema schema) {
+        StalenessDecrease decrease = schema.getStalenessDecreases().get(table.getQualifiedName());
+        return decrease != null && (table.isView() || decrease.formerMillis > Schema.DEFAULT_MAX_STALENESS_MILLIS);
+    }
+}

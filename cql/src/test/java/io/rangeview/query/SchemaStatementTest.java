@@ -37,6 +37,7 @@ class SchemaStatementTest {
 
     @Test
     void repeatedCreationOfATableWithTheNameOfADroppedViewWaitsForAllNodes() {
+        fixture.executeQuery("ALTER MATERIALIZED VIEW by_reader WITH max_staleness = '1h'");
         fixture.executeQuery("DROP MATERIALIZED VIEW by_reader");
         fixture.executeQuery("CREATE TABLE IF NOT EXISTS by_reader (id int PRIMARY KEY)");
 

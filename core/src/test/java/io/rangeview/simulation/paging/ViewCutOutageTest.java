@@ -78,7 +78,29 @@ final class ViewCutOutageTest {
         for (int driver : listSurvivingDrivers()) {
             List<Integer> cutDrivers = new ArrayList<>(listAllDrivers());
             Collections.swap(cutDrivers, 0, driver);
-            assertThat(readIds(otherMachine, cutDrivers, List.of(driver))).isNotEmpty();
+            List<Integer> ids = readIds(otherMachine, cutDrivers, List.of(driver));
+
+            for (int range = 0; range < RANGE_COUNT; range++) {
+                List<Integer> rangeIds = selectBaseRange(ids, range);
+                List<Integer> movedIds = selectBaseRange(listIdsOf(driver, 1), range);
+                List<Integer> formerIds = selectBaseRange(listIdsOf(driver, 0), range);
+                assertThat(rangeIds).isIn(List.of(movedIds, hasMajority(range) ? movedIds : formerIds));
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[failure under a raised max_staleness]")
+    void returnsEachRowOnceIfNoReplicasAgreeUnderARaisedMaxStaleness() {
+        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
+        loseMajority(Duration.ofSeconds(3));
+
+        for (Machine coordinator : listLiveMachines()) {
+            List<Integer> ids = new ArrayList<>();
+            assertThat(catchThrowable(() -> ids.addAll(readIds(coordinator, listAllDrivers()))))
+                    .as("failure under a raised max_staleness")
+                    .isNull();
+            assertThat(ids).isEqualTo(ALL_IDS);
         }
     }
 
@@ -208,6 +230,29 @@ final class ViewCutOutageTest {
                         List.of(ShipmentCluster.createUpsert(0, drivers.get((id + offset) % drivers.size()), 10))))
                 .toList()
                 .forEach(cluster::waitFor);
+    }
+
+    /** Returns the rows that {@link #writeRows} with {@code offset} gives to {@code driver}. */
+    private List<Integer> listIdsOf(int driver, int offset) {
+        List<Integer> drivers = listSurvivingDrivers();
+        return ALL_IDS.stream()
+                .filter(id -> drivers.get((id + offset) % drivers.size()) == driver)
+                .toList();
+    }
+
+    private List<Integer> selectBaseRange(List<Integer> ids, int range) {
+        return ids.stream()
+                .filter(id -> RowKeys.getKeyRange(Shipments.TABLE.id(), metadata.getLayout(), range)
+                        .contains(RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(id)))))
+                .toList();
+    }
+
+    private boolean hasMajority(int range) {
+        return listLiveMachines().stream()
+                        .filter(machine -> metadata.getReplicas(range)
+                                .contains(machine.getProcess().getNodeId()))
+                        .count()
+                > 1;
     }
 
     private void loseMajority(Duration outage) {

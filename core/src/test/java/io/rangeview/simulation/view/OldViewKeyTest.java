@@ -127,9 +127,15 @@ final class OldViewKeyTest {
 
     @Test
     void tableWithTheNameOfADroppedViewWaitsForAnIsolatedNode() {
-        Table table = Shipments.TABLE.withName(DRIVER_VIEW.keyspace(), DRIVER_VIEW.name());
+        cluster.waitFor(setMaxStaleness(Duration.ofHours(1)));
+        cluster.runFor(Duration.ofSeconds(3));
 
-        assertThatThrownBy(() -> replaceViewWithoutReader(table)).hasMessageContaining("former max_staleness of 8 s");
+        assertThatThrownBy(this::replaceViewByTable).hasMessageContaining("former max_staleness of 3600 s");
+    }
+
+    @Test
+    void tableWithTheNameOfADroppedViewWithTheDefaultBoundWaitsForNoNode() {
+        assertThat(replaceViewByTable()).isTrue();
     }
 
     @Test
@@ -174,6 +180,10 @@ final class OldViewKeyTest {
     private boolean recreateViewWithoutReader(long maxStalenessMillis) {
         return replaceViewWithoutReader(
                 DRIVER_VIEW.withView(DRIVER_VIEW.view().withMaxStalenessMillis(maxStalenessMillis)));
+    }
+
+    private boolean replaceViewByTable() {
+        return replaceViewWithoutReader(Shipments.TABLE.withName(DRIVER_VIEW.keyspace(), DRIVER_VIEW.name()));
     }
 
     private boolean replaceViewWithoutReader(Table successor) {

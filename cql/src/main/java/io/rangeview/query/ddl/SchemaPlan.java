@@ -35,6 +35,7 @@ import io.rangeview.schema.IndexedTerm;
 import io.rangeview.schema.Removal;
 import io.rangeview.schema.Removals;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.StalenessDecrease;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
@@ -126,8 +127,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
     }
 
     private Stream<String> listAwaitedDecreaseKeys(Schema schema, Table table) {
-        boolean replacesView = statement instanceof CreateTable
-                && schema.getStalenessDecreases().containsKey(table.getQualifiedName());
+        boolean replacesView = statement instanceof CreateTable && StalenessDecrease.isAwaitedBy(table, schema);
         if (statement instanceof AlterView || statement instanceof CreateView || replacesView) {
             return Stream.of(table.getQualifiedName());
         }
