@@ -37,7 +37,7 @@ One node had lagged when two others died, so it could reach neither the highest 
 - A view range without a reachable replica fails only a read that gets to it. One whose reachable replicas are all not ready still fails the first page of a scan.
 - An isolated node refused its own requests to release snapshots, so each cut stayed open until its timeout.
 
-`ViewCutOutageTest` has these cases. One is expected to fail: the early refusal.
+`ViewCutOutageTest` has these cases. Two are expected to fail: the refusal under each bound.
 
 ## Short-lived referenced values
 
@@ -74,16 +74,16 @@ for longer than `max_staleness`. The next page has four choices:
 | Returns it under `north` | Reopens a finished partition, against the order of pages, `GROUP BY` and `PER PARTITION LIMIT`. It must also know that no earlier page had the row, from state that grows with the moves or the result |
 | Refuses | Never lets a scan or `export` of a busy view end if that takes longer than `max_staleness` |
 
-So an `IN` keeps its cut between pages, and the paging state (version 4) names its snapshots (`CutPager`). Once the cut is older than `max_staleness` or lost, the page takes a new one,
-and needs one of three proofs that no row has crossed the boundary (`CutComparison`). Without any, the client must start again.
+So an `IN` keeps its cut between pages, and the paging state (version 4) names its snapshots (`CutPager`). A page takes a new cut if the first proof below shows that no row has crossed the boundary, and otherwise
+continues in the old one. Once that is older than `max_staleness` or lost, it tries all three (`CutComparison`). Without any, the client must start again.
 
 | Proof | Covers |
 | --- | --- |
-| The replicas have stored no delete in the selected partitions (`MoveHistory`) | Any size and pause, under inserts and updates of other columns |
+| In the replicas' log of key changes, no row has a delete on one side and an insert on the other (`KeyChangeLog`, `KeyChangeCheck`); or they have stored no delete in those partitions | Any size and pause, while the history lasts |
 | The earlier keys have the digest of the returned rows | A restarted replica, and changes among the later rows |
 | In the old cut, no row that has entered the earlier keys was among the later ones, and in the new cut, none that has left them | Rows that come from and go to other partitions, within the limits of the comparison |
 
-The paging state keeps the hashes of the rows that have left, so that one that returns is not repeated.
+The paging state keeps the hashes of the rows that have left, so that one that returns is not repeated. Beyond 2,048 it keeps a time, and an insert among the later keys then needs the log since that time.
 
 With the same load, none of 477 reads was wrong or refused. Reads with pauses of 9 s succeeded beside inserts and moves to a third depot, and 15 continued after the crash of a node.
 
@@ -92,6 +92,15 @@ A comparison of 400,000 rows took 0.6 s. A read that outlasts `max_staleness` wh
 
 **Regression.** In a view with TTLs, 18 of 175 reads had to start again, because a later page met an expiry between the cut's proof and its opening. A cut now [requests a proof of the current second](paging-unproven-expiry.md), and none of 179 did.
 A cut that spans nodes can still meet one if a second begins while it is sealed.
+
+**Finds of an independent model tester (paging)** in the first version, whose first proof was only the absence of deletes:
+
+- A worker that removed the rows it had read, a result of 280,000 rows and a pause of 65 s were told to start again, without a crossing. Under a raised `max_staleness`, later pages were stale without need.
+  The log of key changes serves all four. Its cost is 8 MiB on each node, and a hash of 9 bytes in each live insert and delete of a view whose partition key can change.
+  Ignoring the deletes of rows that leave the view was rejected: such a row can return, and a move to a third depot would still count.
+- A new cut that lacked an unreachable partition passed the first proof without it, and repeated a row in 8 of 8 reads. Such a cut now proves nothing (`ViewCutOutageTest.cutThatLacksAViewRangeProvesNothingAboutMoves`).
+
+Afterwards that tester's checker found no wrong result in 881 complete reads under pauses, crashes, lost feed messages and rebuilds, while rows moved between the selected partitions. It told 323 to start again, 298 of them with pauses of 2 s or more.
 
 **Rejected.** Recording the frames of the selected keys for each unfinished read would test each view row against thousands of abandoned reads.
 
