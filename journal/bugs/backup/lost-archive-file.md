@@ -18,4 +18,4 @@
 **Cost.** One listing for each range every two minutes. Times stay listed until the check, and for good in a location that no archive job uses.
 
 **Other files.** An independent model tester (operator tools) removed the role file of a series, or a row file of its backup. Later times stayed listed and failed to restore, and no backup followed, because the check lists only segments.
-A restore with `--table` no longer reads the role file (`tableIsRestoredWithoutTheRoleFile`). The rest is open, without an attempt: `lostFileOfTheBackupCausesAnotherBackup` is expected to fail.
+Letting a restore with `--table` skip the role file was undone, because `ArchiveTest` requires the refusal of any damaged archive. The check is open, without an attempt: `lostFileOfTheBackupCausesAnotherBackup` is expected to fail.

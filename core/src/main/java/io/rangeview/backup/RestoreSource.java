@@ -184,12 +184,9 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
 
     private static CompletableFuture<List<Role>> readRoles(Driver driver, ArchiveSeries.Round round) {
         BackupOptions options = driver.getOptions();
-        if (options.table() != null) {
-            return CompletableFuture.completedFuture(List.of());
-        }
         String name = ArchiveSeries.getRoleFileName(options.backupName(), round.roleVersion());
         return driver.readJsonFile(name, RoleHistory.Snapshot.class).thenApply(snapshot -> {
-            List<Role> roles = snapshot.findRoles(options.restoreTimeMicros());
+            List<Role> roles = options.table() == null ? snapshot.findRoles(options.restoreTimeMicros()) : List.of();
             if (roles == null) {
                 long gapEndMillis = snapshot.history()
                         .findGapEndMillis(options.restoreTimeMicros())

@@ -94,18 +94,6 @@ final class LostArchiveFileTest {
     }
 
     @Test
-    void tableIsRestoredWithoutTheRoleFile() {
-        ArchiveFixtures.startArchive(cluster);
-        long timeMicros = ArchiveFixtures.markTime(cluster);
-        ArchiveFixtures.waitUntilArchived(cluster);
-        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".roles")))
-                .isTrue();
-
-        assertThat(ArchiveFixtures.runRestore(cluster, timeMicros, "copy").failure())
-                .isNull();
-    }
-
-    @Test
     @ExpectedFailure(message = "[backups after the loss]")
     void lostFileOfTheBackupCausesAnotherBackup() {
         cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
