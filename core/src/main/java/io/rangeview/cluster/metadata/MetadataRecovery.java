@@ -17,6 +17,8 @@ import io.rangeview.storage.DurableFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +133,18 @@ public final class MetadataRecovery {
 
     static RecoveryPoint findRecoveryPoint(MetadataState state, RangeSchemaSource rangeSchemas) {
         return createPoint(state, findNewestSchema(state.metadata(), rangeSchemas));
+    }
+
+    /** Returns whether a range of {@code metadata} has other voters than in {@code other}, and a higher version without the gaps. */
+    static boolean hasLaterVoters(ClusterMetadata metadata, ClusterMetadata other) {
+        return IntStream.range(
+                        0, Math.min(metadata.ranges().size(), other.ranges().size()))
+                .anyMatch(range -> {
+                    RangePlacement placement = metadata.ranges().get(range);
+                    RangePlacement otherPlacement = other.ranges().get(range);
+                    return placement.version() % VERSION_GAP > otherPlacement.version() % VERSION_GAP
+                            && !Set.copyOf(placement.getVoters()).equals(Set.copyOf(otherPlacement.getVoters()));
+                });
     }
 
     /** Ignores the schema of another node's recovery, whose high version does not make it newer. */

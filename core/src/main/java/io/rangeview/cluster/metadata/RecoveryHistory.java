@@ -58,12 +58,18 @@ record RecoveryHistory(List<Recovery> recoveries) {
 
     /**
      * Returns whether {@code local}, which is at {@code localPoint}, has a change from an epoch that does not lead to {@code other}. The
-     * versions of such epochs count different changes, so they are not comparable.
+     * versions of such epochs count different changes, so they are not comparable. A placement counts only if it has other voters,
+     * because the planner cancels moves without an operator.
      */
     static boolean hasChangeOnOtherBranch(MetadataSnapshot local, RecoveryPoint localPoint, MetadataSnapshot other) {
-        return !local.recoveryHistory().isEmpty()
-                && !other.recoveryHistory().containsEpoch(local.epoch())
-                && !local.recoveryHistory().findBranchPoint(other).includesChangesOf(localPoint);
+        if (local.recoveryHistory().isEmpty() || other.recoveryHistory().containsEpoch(local.epoch())) {
+            return false;
+        }
+        RecoveryPoint branchPoint = local.recoveryHistory().findBranchPoint(other);
+        return localPoint.schemaVersion() > branchPoint.schemaVersion()
+                || localPoint.roleVersion() > branchPoint.roleVersion()
+                || (localPoint.rangeMapVersion() > branchPoint.rangeMapVersion()
+                        && MetadataRecovery.hasLaterVoters(local.getMetadata(), other.getMetadata()));
     }
 
     private boolean containsEpoch(int epoch) {

@@ -11,10 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.InternalCommand;
+import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.ReplicaMove;
 import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
@@ -41,9 +44,11 @@ import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -212,29 +217,74 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    void secondRecoveryRevertsNoPlacementThatFollowedTheFirst() {
+    void secondRecoveryRevertsNoVotersThatFollowedTheFirst() {
         Machine firstSurvivor = cluster.getMachine(2);
         Machine secondSurvivor = cluster.getMachine(1);
+        int range = recoverOnSurvivorThatHasMissedMoves(firstSurvivor, secondSurvivor);
+        RangePlacement placement = firstSurvivor.getMetadata().ranges().get(range);
+        long sourceId = placement.replicas().stream()
+                .filter(nodeId -> nodeId != getNodeId(firstSurvivor))
+                .findFirst()
+                .orElseThrow();
+        long targetId = firstSurvivor.getMetadata().members().stream()
+                .map(Member::getId)
+                .filter(nodeId -> !placement.hasMember(nodeId))
+                .findFirst()
+                .orElseThrow();
+        var move = new ReplicaMove(
+                sourceId,
+                targetId,
+                placement.getSlot(sourceId),
+                ReplicaMove.Step.COPYING,
+                ReplicaMove.Reason.REBALANCE);
+        changePlacement(firstSurvivor, range, version -> new InternalCommand.StartMove(range, version, move));
+        while (firstSurvivor.getMetadata().ranges().get(range).replicas().contains(sourceId)) {
+            changePlacement(firstSurvivor, range, version -> new InternalCommand.AdvanceMove(range, version));
+        }
+
+        assertThatThrownBy(() -> recoverMetadata(secondSurvivor, firstSurvivor))
+                .hasStackTraceContaining("the metadata was recovered twice");
+    }
+
+    @Test
+    void secondRecoveryReplacesAPlacementChangeThatKeptTheVoters() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        int range = recoverOnSurvivorThatHasMissedMoves(firstSurvivor, secondSurvivor);
+        List<Long> replicas = firstSurvivor.getMetadata().ranges().get(range).replicas();
+        changePlacement(
+                firstSurvivor, range, version -> new InternalCommand.ReorderSlots(range, version, replicas.reversed()));
+
+        recoverMetadata(secondSurvivor, firstSurvivor);
+
+        assertThat(firstSurvivor.getMetadata().ranges())
+                .isEqualTo(secondSurvivor.getMetadata().ranges());
+    }
+
+    /** Recovers the metadata on {@code firstSurvivor}, and returns one of its ranges that both survivors place alike. */
+    private int recoverOnSurvivorThatHasMissedMoves(Machine firstSurvivor, Machine secondSurvivor) {
+        ClusterMetadata oldMetadata = firstSurvivor.getMetadata();
+        BitSet ranges = oldMetadata.findHeldRanges(getNodeId(firstSurvivor));
         firstSurvivor.getProcess().kill();
         Machine removed = cluster.getMachine(4);
         submitCommand(cluster, new MetadataCommand.RemoveNode(getNodeId(removed)));
         cluster.waitUntil("the removed node stops", removed::isRetired);
+        List<RangePlacement> placements = secondSurvivor.getMetadata().ranges();
         secondSurvivor.getProcess().kill();
         recoverMetadata(firstSurvivor, secondSurvivor);
-        int range = firstSurvivor
-                .getMetadata()
-                .findHeldRanges(getNodeId(firstSurvivor))
-                .nextSetBit(0);
-        RangePlacement placement = firstSurvivor.getMetadata().ranges().get(range);
-        var reorder = new InternalCommand.ReorderSlots(
-                range, placement.version(), placement.replicas().reversed());
-        firstSurvivor.callNode(node -> node.getMetadataService().submit(reorder));
+        return ranges.stream()
+                .filter(range ->
+                        placements.get(range).equals(oldMetadata.ranges().get(range)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void changePlacement(Machine machine, int range, LongFunction<InternalCommand> commandFactory) {
+        long version = machine.getMetadata().ranges().get(range).version();
+        machine.callNode(node -> node.getMetadataService().submit(commandFactory.apply(version)));
         cluster.waitUntil(
                 "the placement is stored",
-                () -> firstSurvivor.getMetadata().ranges().get(range).version() > placement.version());
-
-        assertThatThrownBy(() -> recoverMetadata(secondSurvivor, firstSurvivor))
-                .hasStackTraceContaining("the metadata was recovered twice");
+                () -> machine.getMetadata().ranges().get(range).version() > version);
     }
 
     static Stream<MetadataCommand> listRevocations() {
