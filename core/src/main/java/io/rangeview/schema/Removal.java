@@ -1,7 +1,9 @@
 package io.rangeview.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param keyspace as it was before the statement
  * @param tables base tables and their views
  * @param timeMillis the cluster time of the statement, or {@link #UNKNOWN_TIME_MILLIS}
+ * @param droppedTypeNames the types of {@code keyspace} that were dropped since, so that a current type of such a name is another one.
+ *     It is empty before feature version 7
  */
-public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long timeMillis) {
+public record Removal(
+        Cause cause,
+        Keyspace keyspace,
+        List<Table> tables,
+        long timeMillis,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedTypeNames) {
     /** The coordinator had no cluster time. The metadata leader replaces this as soon as it has one. */
     public static final long UNKNOWN_TIME_MILLIS = 0;
 
@@ -26,6 +35,11 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
 
     public Removal {
         tables = List.copyOf(tables);
+        droppedTypeNames = List.copyOf(Objects.requireNonNullElse(droppedTypeNames, List.of()));
+    }
+
+    public Removal(Cause cause, Keyspace keyspace, List<Table> tables, long timeMillis) {
+        this(cause, keyspace, tables, timeMillis, List.of());
     }
 
     public List<Table> listBaseTables() {
@@ -47,6 +61,7 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
         UserType type = keyspace.findUserType(oldType.name());
         if (type == null
                 || !type.hasSameName(oldType)
+                || droppedTypeNames.contains(type.name())
                 || Collections.indexOfSubList(oldType.fieldNames(), type.fieldNames()) != 0
                 || tables.stream()
                         .anyMatch(table ->
@@ -67,7 +82,19 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
                         .map(type -> (UserType) mapper.apply(type))
                         .toList()),
                 tables.stream().map(table -> table.mapTypes(mapper)).toList(),
-                timeMillis);
+                timeMillis,
+                droppedTypeNames);
+    }
+
+    /** Adds the types that {@code schema} lacks to {@link #droppedTypeNames}. */
+    Removal withDroppedTypes(Schema schema) {
+        Keyspace current = schema.findKeyspace(keyspace.name());
+        List<String> names = keyspace.userTypes().stream()
+                .map(UserType::name)
+                .filter(name ->
+                        current == null || current.findUserType(name) == null || droppedTypeNames.contains(name))
+                .toList();
+        return new Removal(cause, keyspace, tables, timeMillis, names);
     }
 
     /** Returns this removal without the base tables whose ids match {@code isExcluded}, and without their views. */
@@ -78,6 +105,6 @@ public record Removal(Cause cause, Keyspace keyspace, List<Table> tables, long t
                 .toList();
         return remainingTables.size() == tables.size()
                 ? this
-                : new Removal(cause, keyspace, remainingTables, timeMillis);
+                : new Removal(cause, keyspace, remainingTables, timeMillis, droppedTypeNames);
     }
 }

@@ -37,6 +37,13 @@ public final class Removals {
         return newSchema.replaceRemovals(removals);
     }
 
+    /** Returns {@code newSchema} with the {@link Removal#droppedTypeNames} of its removals updated. */
+    public static Schema recordDroppedTypes(Schema newSchema) {
+        return newSchema.replaceRemovals(newSchema.removals().stream()
+                .map(removal -> removal.withDroppedTypes(newSchema))
+                .toList());
+    }
+
     /** Returns the next version of {@code schema} without the retained tables of {@code tableIds}, or {@code schema} if it has none. */
     public static Schema releaseTables(Schema schema, Set<Integer> tableIds) {
         return changeRemovals(schema, excludeTables(schema.removals(), tableIds::contains));
@@ -52,7 +59,12 @@ public final class Removals {
     public static Schema replaceUnknownTimes(Schema schema, long nowMillis) {
         List<Removal> removals = schema.removals().stream()
                 .map(removal -> removal.timeMillis() == Removal.UNKNOWN_TIME_MILLIS
-                        ? new Removal(removal.cause(), removal.keyspace(), removal.tables(), nowMillis)
+                        ? new Removal(
+                                removal.cause(),
+                                removal.keyspace(),
+                                removal.tables(),
+                                nowMillis,
+                                removal.droppedTypeNames())
                         : removal)
                 .toList();
         return changeRemovals(schema, removals);

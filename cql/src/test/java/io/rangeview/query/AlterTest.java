@@ -12,6 +12,10 @@ import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.UserType;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,29 @@ class AlterTest {
                 .extracting(Column::name)
                 .containsExactly("title");
         assertThat(fixture.getTable("by_reader").getColumns()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE boxes                  | y, x
+            DROP TABLE boxes; DROP TYPE size  | x, y
+            DROP TABLE boxes; DROP KEYSPACE library; CREATE KEYSPACE library WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3} | x, y
+            """)
+    void renamesRetainedFieldsOnlyUntilTheirTypeIsDropped(String statements, String expectedNames) {
+        fixture.executeQuery("CREATE TYPE size (x int, y int)");
+        fixture.executeQuery("CREATE TABLE boxes (id int PRIMARY KEY, size frozen<size>)");
+        Arrays.stream(statements.split(";", -1)).forEach(fixture::executeQuery);
+
+        fixture.executeQuery("CREATE TYPE IF NOT EXISTS size (x int, y int)");
+        for (String renaming : List.of("x TO z", "y TO x", "z TO y")) {
+            fixture.executeQuery("ALTER TYPE size RENAME " + renaming);
+        }
+
+        Table retainedTable =
+                fixture.database.getMetadata().schema().listRetainedTables().getFirst();
+        assertThat(String.join(
+                        ", ", ((UserType) retainedTable.findColumn("size").type()).fieldNames()))
+                .isEqualTo(expectedNames);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.rangeview.query.ddl;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.api.QueryException;
@@ -83,6 +84,10 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
                 .findAny()
                 .orElse(Removal.UNKNOWN_TIME_MILLIS);
         Schema schema = Removals.retainRemovedTables(oldSchema, applyTo(oldSchema, nowMillis, database), removalMillis);
+        if (schema.version() != oldSchema.version()
+                && database.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY) {
+            schema = Removals.recordDroppedTypes(schema);
+        }
         checkLimits(schema.replaceRemovals(List.of()));
         while (!schema.removals().isEmpty()
                 && (schema.tables().size() + schema.listRetainedTables().size() > QueryLimits.MAX_TABLE_COUNT
