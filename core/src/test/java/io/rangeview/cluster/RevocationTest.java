@@ -248,6 +248,47 @@ class RevocationTest {
         assertThat(honoursRole(cluster.getNode(3))).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropWaitsForTheLeaseOfANodeThatIsIsolatedAsItsRemovalCompletes(boolean restartsPeers) {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        SimulatedMember removed = cluster.getNode(3);
+        removeNodes(cluster, List.of(3));
+        for (int step = 0; step < 1_000_000 && cluster.getNewestMetadata().hasRangesOn(removed.getNodeId()); step++) {
+            cluster.getSimulator().runFor(Duration.ofNanos(50_000));
+        }
+        cluster.getNetwork().isolate(SimulatedNetwork.getAddress(3));
+        waitForMemberCount(cluster, 3);
+        assertThat(cluster.getNewestMetadata()
+                        .findRemovedNode(removed.getNodeId())
+                        .wasAlive())
+                .isTrue();
+        assertThat(removed.getService().getRemoval()).isNotDone();
+        if (restartsPeers) {
+            IntStream.range(0, 3).forEach(cluster::restartNode);
+            cluster.getSimulator().runFor(Duration.ofSeconds(2));
+        }
+
+        dropRole(cluster, 0);
+
+        assertThat(honoursRole(removed)).as("honours the dropped role").isFalse();
+    }
+
+    @Test
+    void nodeThatLearnsOfItsRemovalReleasesItsLease() {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        setMaxStaleness(cluster, Duration.ofDays(1));
+        removeNodes(cluster, List.of(3));
+        cluster.waitForResult(cluster.getNode(3).getService().getRemoval());
+        assertThat(honoursRole(cluster.getNode(3))).isFalse();
+        cluster.getSimulator().runFor(Duration.ofMillis(50));
+        cluster.killNode(3);
+
+        dropRole(cluster, 0);
+
+        assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
+    }
+
     @Test
     void dropIgnoresTheLeaseOfANodeWhoseAddressWasReused() {
         SimulatedCluster cluster = createClusterWithRole(4);

@@ -8,6 +8,7 @@ import io.rangeview.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** The nodes that were removed while they were unreachable, and so may still serve clients. */
 final class AbsentNodes {
@@ -15,10 +16,15 @@ final class AbsentNodes {
 
     /** Omits a node whose address a member has taken, or whose removal was completed over {@code maxAgeNanos} ago. */
     static List<Long> listNodeIds(ClusterMetadata metadata, Clock clock, long maxAgeNanos) {
+        return listNodeIds(metadata, clock, maxAgeNanos, _ -> false);
+    }
+
+    /** Also returns the nodes that were reachable at their removal, if {@code mayBeUnaware} selects their ids. */
+    static List<Long> listNodeIds(ClusterMetadata metadata, Clock clock, long maxAgeNanos, LongPredicate mayBeUnaware) {
         List<Long> nodeIds = new ArrayList<>(listMemberIds(metadata));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(clock.getWallClockMicros());
         for (RemovedNode node : metadata.removedNodes()) {
-            if (!node.wasAlive()
+            if ((!node.wasAlive() || mayBeUnaware.test(node.id()))
                     && node.info() != null
                     && !isEndpointReused(metadata, node.info())
                     && TimeUnit.MILLISECONDS.toNanos(nowMillis - node.removedAtMillis()) <= maxAgeNanos) {

@@ -19,9 +19,11 @@ import io.rangeview.transport.rpc.RpcChannel;
 import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Any one peer that reaches a majority of some Raft group grants the lease, and sends its roles if they differ.
  * That needs neither the metadata group nor a disk.
  * It suffices because a {@link RevocationBarrier} passes over at most one member, so every peer that this one asks has the change.
- * The only voter of the metadata group needs no lease, because nothing commits without it.
+ * The only voter of the metadata group needs no lease, because nothing commits without it. A node that learns of its removal
+ * releases its lease, with a request of duration 0 to every peer.
  *
  * <p>The lease runs by every clock that this node can read. If the peers fail to confirm its time, it may have been paused, so its
  * current grant loses {@link ClusterClock#UNCONFIRMED_PAUSE_MICROS}. A grant that is requested afterwards is whole again.
@@ -70,6 +73,7 @@ final class RoleLease {
     private final Map<Long, IssuedGrant> grantsByNodeId = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private final Map<Long, Long> contactNanosByNodeId = new HashMap<>();
+    private final Set<Long> releasedNodeIds = new HashSet<>();
     private ClusterMetadata metadata;
     private @Nullable Membership membership;
     private long durationNanos;
@@ -123,15 +127,14 @@ final class RoleLease {
                 startNanos + addDriftMargin(earlierDurationNanos) - runtime.getNowNanos());
     }
 
-    /** Returns the longest remaining lease of a node that was removed while unreachable, and so may still run. */
+    /** Returns the longest remaining lease of a removed node that may not know of its removal, and so may still run. */
     long computeRemovedNodeGrantNanos() {
-        List<Long> nodeIds = AbsentNodes.listNodeIds(metadata, runtime.clock(), Long.MAX_VALUE);
+        List<Long> nodeIds = listRemovedHolderIds(Long.MAX_VALUE);
         long formerDurationNanos = addDriftMargin(computeFormerDurationNanos());
         long remainingNanos =
                 nodeIds.stream().mapToLong(this::getRecordedGrantNanos).max().orElse(0);
         // Any grant of an earlier process of this node preceded the removal.
-        for (long nodeId :
-                AbsentNodes.listNodeIds(metadata, runtime.clock(), formerDurationNanos + DETECTION_DELAY_NANOS)) {
+        for (long nodeId : listRemovedHolderIds(formerDurationNanos + DETECTION_DELAY_NANOS)) {
             remainingNanos = Math.max(remainingNanos, getRemainingGrantNanos(nodeId));
             if (nodeIds.size() > 1) {
                 long lastRenewalNanos = contactNanosByNodeId.getOrDefault(nodeId, startNanos) + DETECTION_DELAY_NANOS;
@@ -151,7 +154,12 @@ final class RoleLease {
     void handleAppliedState(MetadataSnapshot applied) {
         if (applied.getMetadata().version() != metadata.version()) {
             metadata = applied.getMetadata();
-            updateDuration(computeDurationNanos(metadata));
+            if (metadata.findRemovedNode(runtime.nodeId()) == null) {
+                updateDuration(computeDurationNanos(metadata));
+            } else {
+                updateDuration(0);
+                transport.getReachablePeers().forEach(this::requestLease);
+            }
             adoptRoles(metadata.version(), metadata.roles());
         }
         membership = applied.position().membership();
@@ -174,10 +182,7 @@ final class RoleLease {
                 .filter(peerId -> metadata.findRemovedNode(peerId) == null && !isRemovedInAbsence(peerId))
                 .toList();
         if (!peerIds.isEmpty()) {
-            long peerId = peerIds.get(Math.floorMod(runtime.nodeId() + requestCount++, peerIds.size()));
-            LeaseRequest request = new LeaseRequest(runtime.incarnation(), nowNanos, durationNanos, state.rolesHash());
-            channel.pollNode(
-                    peerId, request, LeaseGrant.class, REQUEST_TIMEOUT_NANOS, grant -> handleGrant(nowNanos, grant));
+            requestLease(peerIds.get(Math.floorMod(runtime.nodeId() + requestCount++, peerIds.size())));
         }
     }
 
@@ -192,7 +197,10 @@ final class RoleLease {
                 || previous.incarnation() != request.incarnation()
                 || requestNanos - previous.requestNanos() >= 0;
         // A node with a stalled disk stays connected after its removal. Its renewals would delay every revocation.
-        boolean isRemoved = isRemovedInAbsence(senderId);
+        boolean isRemoved = metadata.findRemovedNode(senderId) != null || isRemovedInAbsence(senderId);
+        if (request.durationNanos() == 0) {
+            releasedNodeIds.add(senderId);
+        }
         if (isNewest && !isRemoved) {
             grantsByNodeId.put(
                     senderId,
@@ -205,6 +213,19 @@ final class RoleLease {
         State current = state;
         RoleUpdate update = request.rolesHash() == current.rolesHash() ? null : new RoleUpdate(current.roles());
         channel.sendResponse(caller, new LeaseGrant(grantedNanos, current.version(), current.rolesHash(), update));
+    }
+
+    private void requestLease(long peerId) {
+        long nowNanos = runtime.getNowNanos();
+        LeaseRequest request = new LeaseRequest(runtime.incarnation(), nowNanos, durationNanos, state.rolesHash());
+        channel.pollNode(
+                peerId, request, LeaseGrant.class, REQUEST_TIMEOUT_NANOS, grant -> handleGrant(nowNanos, grant));
+    }
+
+    /** A node that was reachable at its removal can be cut off before it receives that entry. */
+    private List<Long> listRemovedHolderIds(long maxAgeNanos) {
+        return AbsentNodes.listNodeIds(
+                metadata, runtime.clock(), maxAgeNanos, nodeId -> !releasedNodeIds.contains(nodeId));
     }
 
     private void handleGrant(long requestNanos, LeaseGrant grant) {
