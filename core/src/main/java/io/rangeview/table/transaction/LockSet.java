@@ -43,6 +43,20 @@ public record LockSet(List<KeyRange> intervals) implements Encodable {
         return mergeIntervals(intervals);
     }
 
+    /** As {@link #fromWrite}, but conditions on only static cells lock the partition, because their result has its first live row. */
+    public static LockSet fromWriteAndResult(Table table, PartitionWrite write) {
+        List<Condition> conditions =
+                write.conditions() == null ? List.of() : write.conditions().conditions();
+        boolean returnsFirstRow = !conditions.isEmpty()
+                && !table.clusteringKey().isEmpty()
+                && conditions.stream()
+                        .allMatch(condition -> condition.clustering().isEmpty());
+        return returnsFirstRow
+                ? new LockSet(List.of(
+                        truncateKeys(KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(table, write.partitionKey())))))
+                : fromWrite(table, write);
+    }
+
     /** Returns whether a read of {@code keys} may return a locked row, or the locked static cells of one of its partitions. */
     boolean overlapsRead(KeyRange keys) {
         if (intervals.isEmpty() || overlapsKeys(keys)) {

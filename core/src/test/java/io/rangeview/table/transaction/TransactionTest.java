@@ -372,6 +372,41 @@ final class TransactionTest {
     }
 
     @Test
+    void proofWaitsForAQueuedConditionalWrite() {
+        ranges.startTransaction(setDepot(0, "a"), setDepot(1, "a"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.write(requireDepot(setDepot(1, "b"), "a"));
+        List<String> depots = new ArrayList<>();
+        ranges.getMonitor(1).awaitParts(_ -> true, _ -> depots.add(ranges.readValue(1, STOP, DEPOT)));
+
+        ranges.deliverAll();
+
+        assertThat(depots).containsExactly("b");
+    }
+
+    @Test
+    void failedStaticConditionReturnsAFirstRowWithTheEarlierTransactions() {
+        ranges.write(setDepot(1, "old"));
+        ranges.startTransaction(setDepot(0, "new"), setDepot(1, "new"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.confirmOptimisticParts();
+        ranges.deliverAll(isRequest(Commit.class).and(isInRange(1)).negate());
+        assertThat(readDepots()).containsExactly("new", "old");
+
+        var conditions = new Conditions(List.of(new Condition.RowExists(List.of(), true)), List.of(DEPOT));
+        var result = ranges.startTransaction(
+                setDepot(2, "a"),
+                createWrite(1, WriteTimestamp.NONE, update(STOP + 1, NOTE, "a")).withConditions(conditions));
+        ranges.deliverAll(isOfAttempt(1));
+        ranges.deliverAll();
+
+        assertThat(result.join().failuresByPartIndex().get(1).rows())
+                .map(row -> Values.decodeText(row.getFirst()))
+                .containsExactly("new");
+        ranges.assertNothingIsUnfinished();
+    }
+
+    @Test
     void delayedPartHasTheTimestampAndExpiryOfTheOthers() {
         ranges.startTransaction(setExpiringNote(0, 60), setExpiringNote(1, 60));
         ranges.deliverAll(isRequest(Commit.class).and(isInRange(1)).negate());
