@@ -136,21 +136,22 @@ public final class IntentMonitor {
         return table.hasIntents();
     }
 
-    /** Returns the oldest intent that is a part of a transaction. */
+    /** Returns the oldest intent that is a part of a transaction and not applied yet. An unfinished delete counts as applied. */
     public @Nullable Intent findFirstPart() {
-        return table.getIntents().stream()
-                .filter(intent -> intent.partId() != null)
-                .findFirst()
-                .orElse(null);
+        return streamUnappliedParts().findFirst().orElse(null);
     }
 
     /** Returns the earliest time of the parts that are not applied yet, or {@link Long#MAX_VALUE}. */
     public long findMinPartMicros() {
-        return table.getIntents().stream()
-                .filter(intent -> intent.partId() != null && intent.getStage() != Intent.Stage.DELETING)
+        return streamUnappliedParts()
                 .mapToLong(part -> part.getPosition().timeMicros())
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    private Stream<Intent> streamUnappliedParts() {
+        return table.getIntents().stream()
+                .filter(intent -> intent.partId() != null && intent.getStage() != Stage.DELETING);
     }
 
     /** As in {@link IntentTable}. */

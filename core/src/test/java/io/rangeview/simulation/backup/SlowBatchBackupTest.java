@@ -11,15 +11,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.edit.PartitionEditor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,5 +66,41 @@ final class SlowBatchBackupTest {
                 ShipmentCluster.listValues(listRows(cluster, "copy"), Shipments.DRIVER).stream()
                         .collect(Collectors.groupingBy(batch -> batch, Collectors.counting()));
         assertThat(partCountsByBatch.values()).containsOnly(2L);
+    }
+
+    @Test
+    void backupDoesNotWaitForTheDeleteStepsOfAnAppliedBatch() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 4);
+        int stepRowCount = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY;
+        for (int step = 0; step < 100; step++) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(0),
+                    0,
+                    IntStream.range(step * stepRowCount, (step + 1) * stepRowCount)
+                            .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, 1))
+                            .toList()));
+        }
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.getDisk().setLatencyNanos(Duration.ofMillis(100).toNanos()));
+        var deletion = new PartitionWrite(
+                Shipments.TABLE.id(),
+                BackupFixtures.getMetadata(cluster).schema().version(),
+                List.of(Values.encodeInt(0)),
+                List.of(new RowOperation.DeleteRow(List.of())),
+                WriteTimestamp.NONE,
+                true);
+        var parts = List.of(createWrite(cluster, Shipments.TABLE, 1, 2, WriteTimestamp.NONE), deletion);
+        var _ = cluster.call(cluster.getMachine(0), node -> node.getDatabase().writeBatch(parts));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
+
+        assertThat(cluster.listRows(Shipments.TABLE).size())
+                .as("stored rows at the end of the backup")
+                .isGreaterThan(1);
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        assertThat(ShipmentCluster.listValues(listRows(cluster, "copy"), Shipments.DRIVER))
+                .containsExactly(2);
     }
 }
