@@ -198,14 +198,19 @@ public final class OmittedRowFinder {
                 .filter(key -> !oldFindings.primaryKeys().containsKey(key))
                 .count();
         counters.add(Counters.Counter.OVERSIZED_VIEW_KEYS, newRowCount);
-        if (newRowCount > 0 && oldFindings.primaryKeys().isEmpty()) {
+        if (hasVisibleRow(findings) && !hasVisibleRow(oldFindings)) {
             LOGGER.warn(
-                    "View {} refuses the reads that reach base rows with more than {} bytes in one of its key columns,"
-                            + " such as the row with {}. 'rangeview status' lists them",
+                    "View {} refuses the reads that reach base rows with more than {} bytes in one of its key columns."
+                            + " 'rangeview status' lists them",
                     view.getQualifiedName(),
-                    ViewFunction.MAX_KEY_VALUE_BYTES,
-                    findings.primaryKeys().firstEntry().getValue());
+                    ViewFunction.MAX_KEY_VALUE_BYTES);
         }
+    }
+
+    private boolean hasVisibleRow(Findings findings) {
+        return streamVisibleKeys(findings.primaryKeys(), getNowSeconds())
+                .findAny()
+                .isPresent();
     }
 
     /** Drops the rows that were corrected, and scans one more chunk. It blocks on the disk. */

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.repair.OmittedRowFinder;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
@@ -35,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** A view that is created over rows whose key value is too long. */
 final class OmittedRowTest {
@@ -107,6 +113,34 @@ final class OmittedRowTest {
 
         assignCell(new RowOperation.Assignment(Shipments.DRIVER, null));
         assertThat(listOmittedKeys()).isEmpty();
+    }
+
+    @Test
+    void warnsWithoutAKeyAndOnlyOnceARowIsInTheView() {
+        Logger logger = (Logger) LoggerFactory.getLogger(OmittedRowFinder.class);
+        ListAppender<ILoggingEvent> appender = new ListAppender<>();
+        appender.start();
+        logger.addAppender(appender);
+        logger.setLevel(Level.WARN);
+        try {
+            writeStops(1, OVERSIZED_BYTES);
+            assignCell(new RowOperation.Assignment(Shipments.DRIVER, null));
+            cluster.createView(createManifestView());
+            cluster.runFor(Duration.ofSeconds(3));
+            assertThat(appender.list)
+                    .as("warnings about a row outside the view")
+                    .isEmpty();
+
+            assignCell(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(1)));
+
+            assertThat(appender.list)
+                    .map(ILoggingEvent::getFormattedMessage)
+                    .hasSize(cluster.getMachines().size())
+                    .noneMatch(message -> message.contains("id = 0"));
+        } finally {
+            logger.setLevel(null);
+            logger.detachAppender(appender);
+        }
     }
 
     @Test
