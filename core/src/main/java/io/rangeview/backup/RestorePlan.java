@@ -144,7 +144,7 @@ public final class RestorePlan {
                 }
                 String name = table.getQualifiedName().equals(sourceTable.getQualifiedName())
                         ? view.name()
-                        : table.name() + "_" + view.name();
+                        : prefixViewName(table, view.name());
                 Table newView = view.withId(nextId++)
                         .withName(table.keyspace(), name)
                         .withFormatVersion(Table.FORMAT_VERSION)
@@ -184,12 +184,23 @@ public final class RestorePlan {
 
     private static Table restoreIndex(Table index, int newId, Table sourceTable, Table table, Schema schema) {
         boolean isRenamed = !table.getQualifiedName().equals(sourceTable.getQualifiedName());
-        String name = (isRenamed ? table.name() + "_" : "") + index.getIndex().name();
+        String name = isRenamed
+                ? prefixViewName(table, index.getIndex().name())
+                : index.getIndex().name();
         if (schema.findIndex(table.keyspace(), name) != null) {
             throw createInvalid("index " + table.keyspace() + "." + name
                     + " already exists; drop it, or restore the table under another name");
         }
         return index.moveIndex(newId, table, name);
+    }
+
+    private static String prefixViewName(Table table, String viewName) {
+        String name = table.name() + "_" + viewName;
+        if (name.length() > Table.MAX_NAME_LENGTH) {
+            throw createInvalid("the length of the view name " + name + " is " + name.length() + ", above the limit of "
+                    + Table.MAX_NAME_LENGTH + "; choose a shorter table name");
+        }
+        return name;
     }
 
     private static Table checkName(Table table, Schema schema) {

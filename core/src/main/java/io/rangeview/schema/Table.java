@@ -42,6 +42,9 @@ public record Table(
         int formatVersion) {
     public static final int FORMAT_VERSION = 2;
 
+    /** Also of a view or an index. */
+    public static final int MAX_NAME_LENGTH = 222;
+
     /** Raises {@code nextColumnId} above the ids of the columns. The JSON of version 1 has no {@code formatVersion}. */
     public Table {
         formatVersion = Math.max(1, formatVersion);

@@ -166,6 +166,23 @@ class UndropTest {
     }
 
     @Test
+    void refusesTargetNameThatMakesAViewNameTooLong() {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        dropTable();
+        String longestName = "freight."
+                + "n"
+                        .repeat(Table.MAX_NAME_LENGTH
+                                - 1
+                                - ShipmentCluster.DRIVER_VIEW.name().length());
+
+        assertThatThrownBy(() -> runUndrop(undrop -> undrop.undropTable(NAME, longestName + "n")))
+                .hasMessageContaining("is 223, above the limit of 222");
+
+        runUndrop(undrop -> undrop.undropTable(NAME, longestName));
+        assertThat(getMetadata(cluster).schema().getViews().getFirst().name()).hasSize(Table.MAX_NAME_LENGTH);
+    }
+
+    @Test
     void releasesRowsAfterRetention() {
         writeRows();
         long ageMillis = NodeOptions.DEFAULT.undropRetention().minusSeconds(10).toMillis();

@@ -1,5 +1,6 @@
 package io.rangeview.query.api;
 
+import io.rangeview.schema.Table;
 import io.rangeview.schema.TypeRules;
 
 /** The limits on statements and results. {@code docs/cql.md} lists them for users. */
@@ -60,7 +61,7 @@ public final class QueryLimits {
 
     public static final int MAX_KEY_COLUMN_COUNT = 32;
     public static final int MAX_KEYSPACE_NAME_LENGTH = 48;
-    public static final int MAX_TABLE_NAME_LENGTH = 222;
+    public static final int MAX_TABLE_NAME_LENGTH = Table.MAX_NAME_LENGTH;
     public static final int MAX_KEYSPACE_COUNT = 1000;
 
     /** The most user types in a keyspace. */
