@@ -4,6 +4,7 @@ import static io.rangeview.query.QueryFixture.assertRefused;
 import static io.rangeview.query.QueryFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
@@ -16,6 +17,7 @@ import io.rangeview.query.api.QueryException.Kind;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.RequestOrigin;
 import io.rangeview.query.parse.StatementParser;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,19 @@ class RoleTest {
 
         executeAs(QueryFixture.SUPERUSER, "GRANT " + sufficientGrant + " TO clerk");
         executeAs(CLERK, text);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal of the longer role lease]")
+    void grantOnOneViewCannotLengthenTheRoleLeaseOfAllNodes() {
+        createLoanViews();
+        fixture.executeQuery("GRANT SCHEMA ON loans_of TO clerk");
+        executeAs(CLERK, "ALTER MATERIALIZED VIEW loans_of WITH max_staleness = '5s'");
+
+        Throwable refusal =
+                catchThrowable(() -> executeAs(CLERK, "ALTER MATERIALIZED VIEW loans_of WITH max_staleness = '365d'"));
+
+        assertThat(refusal).as("refusal of the longer role lease").isNotNull();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.rangeview.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -102,6 +103,27 @@ class ConnectorIT {
                                 "{\"id\":0,\"due\":null}",
                                 "{\"id\":0,\"due\":null,\"rangeview_zero_length\":[\"due\"]}",
                                 "{\"id\":0,\"due\":0}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "[key after the rename]")
+    void aRowKeepsItsKeyWhenAKeyColumnIsRenamed() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            startWithEmptyTable(kafka);
+            String id = "50554d6e-29bb-11e5-b345-feff819cdc9f";
+            executeCql("INSERT INTO k.t (id, status) VALUES (" + id + ", 'old')");
+            createConnector(kafka, Map.of());
+
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                String oldKey = readRecords(consumer, 1).get(0).key();
+                executeCql("ALTER TABLE k.t RENAME id TO code; UPDATE k.t SET status = 'new' WHERE code = " + id);
+                String newKey = readRecords(consumer, 1).get(0).key();
+
+                assertThat(newKey).as("key after the rename").isEqualTo(oldKey);
             }
         } finally {
             runRangeview("cluster", "stop", "--directory", getClusterDirectory());
