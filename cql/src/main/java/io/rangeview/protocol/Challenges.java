@@ -40,7 +40,6 @@ final class Challenges {
 
     private final LongSupplier nanoClock;
     private final Cache<Key, Challenge> challengesByKey;
-    private final ResendTimestamps resendTimestamps;
     private final AtomicLong connectionCount = new AtomicLong();
     private volatile long expiryNanos;
 
@@ -65,7 +64,6 @@ final class Challenges {
     Challenges(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.expiryNanos = nanoClock.getAsLong();
-        this.resendTimestamps = new ResendTimestamps(nanoClock);
         this.challengesByKey = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .ticker(nanoClock::getAsLong)
@@ -87,10 +85,6 @@ final class Challenges {
         return driver == Driver.JAVA || driver == Driver.NODE
                 ? new ReadTimeout(message, consistency, REPLICA_COUNT, REPLICA_COUNT, false)
                 : new WriteTimeout(message, consistency, 0, REPLICA_COUNT, WriteType.BATCH_LOG);
-    }
-
-    ResendTimestamps getResendTimestamps() {
-        return resendTimestamps;
     }
 
     long createConnectionId() {

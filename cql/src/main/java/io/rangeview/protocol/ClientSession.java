@@ -13,7 +13,6 @@ import com.datastax.oss.protocol.internal.response.Authenticate;
 import com.datastax.oss.protocol.internal.response.Error;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
-import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
@@ -338,7 +337,7 @@ final class ClientSession {
             if (challenge != null) {
                 responses.writeMessage(streamId, challenge);
             } else if (failure != null) {
-                writeFailure(streamId, traceId, request, arrivalClient, failure);
+                writeFailure(streamId, traceId, request, failure);
             } else if (result instanceof PreparedStatement statement) {
                 responses.writePrepared(streamId, traceId, request, statement);
             } else {
@@ -348,16 +347,12 @@ final class ClientSession {
                 responses.writeResult(streamId, traceId, request, (QueryResult) Objects.requireNonNull(result));
             }
         } catch (RuntimeException exception) {
-            writeFailure(streamId, null, request, arrivalClient, exception);
+            writeFailure(streamId, null, request, exception);
         }
     }
 
-    private void writeFailure(
-            int streamId, @Nullable UUID traceId, Message request, ClientState arrivalClient, Throwable failure) {
+    private void writeFailure(int streamId, @Nullable UUID traceId, Message request, Throwable failure) {
         Message response = server.statements().describeFailure(request, failure);
-        if (response instanceof Unprepared) {
-            requests.expectResend(request, arrivalClient, response);
-        }
         Message sentResponse = isShell ? ErrorResponses.preserveText(response) : response;
         if (response instanceof Error error
                 && sentResponse instanceof Error sentError

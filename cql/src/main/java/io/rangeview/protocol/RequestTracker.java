@@ -22,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +94,7 @@ final class RequestTracker {
             }
             return;
         }
-        ClientState arrivalClient = addWriteOrigin(request, client, false);
+        ClientState arrivalClient = confirmResend(request, addOrigin(request, client, false));
         releaseWritesIfTimely(request);
         action.accept(arrivalClient);
     }
@@ -124,6 +123,8 @@ final class RequestTracker {
             return null;
         }
         Message response = Challenges.createResponse(driver, request, String.valueOf(cause.getMessage()));
+        AtomicLong counter = prepareCount;
+        long oldCount = counter.get();
         challenges.addChallenge(
                 hashChallengedRequest(request, client),
                 getTimestampMicros(request),
@@ -131,52 +132,8 @@ final class RequestTracker {
                         client.origin(),
                         database.getMetadata().schema(),
                         database.findClusterTimeMicros().orElse(connectionMicros),
-                        response instanceof Unprepared ? createPreparationCheck() : null));
-        expectResend(request, client, response);
+                        response instanceof Unprepared ? () -> counter.get() > oldCount : null));
         return response;
-    }
-
-    /**
-     * Records that the driver will resend {@code request} to this node after {@code response}.
-     *
-     * @param client as {@link #startWrite} passed it
-     */
-    void expectResend(Message request, ClientState client, Message response) {
-        if (!takesNewTimestamp(request)) {
-            return;
-        }
-        long timestampMicros = getTimestampMicros(request);
-        challenges
-                .getResendTimestamps()
-                .addResend(
-                        hashChallengedRequest(request, client),
-                        new ResendTimestamps.ExpectedResend(
-                                timestampMicros,
-                                client.origin().getWriteMicros(timestampMicros),
-                                response instanceof Unprepared ? createPreparationCheck() : () -> true));
-    }
-
-    /** Returns a check of whether this connection has sent a PREPARE since this call. */
-    private BooleanSupplier createPreparationCheck() {
-        AtomicLong counter = prepareCount;
-        long oldCount = counter.get();
-        return () -> counter.get() > oldCount;
-    }
-
-    /** gocql takes one too, but its calls block, so its resend passes no later write. */
-    private boolean takesNewTimestamp(Message request) {
-        return (driver == Driver.JAVA || (driver == Driver.NODE && request instanceof Batch)) && isEstimated(request);
-    }
-
-    private ClientState addWriteOrigin(Message request, ClientState client, boolean isClockSteady) {
-        ClientState arrivalClient = confirmResend(request, addOrigin(request, client, isClockSteady));
-        ResendTimestamps resends = challenges.getResendTimestamps();
-        long firstMicros = takesNewTimestamp(request) && resends.mayExpectResend()
-                ? resends.removeResend(hashChallengedRequest(request, client), getTimestampMicros(request))
-                : QueryOptions.NO_TIMESTAMP;
-        return firstMicros == QueryOptions.NO_TIMESTAMP
-                ? arrivalClient
-                : arrivalClient.withOrigin(arrivalClient.origin().toResend(firstMicros));
     }
 
     static long getTimestampMicros(Message request) {
@@ -239,8 +196,7 @@ final class RequestTracker {
                 0,
                 attempt,
                 settledSchema.getSchema(),
-                payload == null ? List.of() : payload.fencedTableNames(),
-                QueryOptions.NO_TIMESTAMP));
+                payload == null ? List.of() : payload.fencedTableNames()));
     }
 
     /** Without a driver timestamp, the sequence number of an ordered session is the time of the attempt. */
@@ -263,8 +219,7 @@ final class RequestTracker {
                 0,
                 attempt,
                 settledSchema.getSchema(),
-                payload.fencedTableNames(),
-                QueryOptions.NO_TIMESTAMP));
+                payload.fencedTableNames()));
     }
 
     /** Release 0.4.0 cannot read an attempt that has one. */
@@ -335,7 +290,8 @@ final class RequestTracker {
         List<HeldWrite> writes = List.copyOf(heldWrites);
         heldWrites.clear();
         for (HeldWrite write : writes) {
-            write.action().accept(addWriteOrigin(write.request(), write.client(), isClockSteady));
+            write.action()
+                    .accept(confirmResend(write.request(), addOrigin(write.request(), write.client(), isClockSteady)));
         }
     }
 

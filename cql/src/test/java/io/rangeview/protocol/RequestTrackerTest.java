@@ -141,61 +141,6 @@ final class RequestTrackerTest {
                 .isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"JAVA, true, true", "JAVA, false, true", "NODE, true, true", "PYTHON, true, false", "OTHER, true, false"
-    })
-    void resendAfterAChallengeIsOrderedByItsFirstTimestamp(Driver driver, boolean isPrepared, boolean isRestored) {
-        tracker = createTracker(driver);
-        Object textOrId = isPrepared ? PREPARED_ID : "text";
-        challenge(createRequest(textOrId, nowMicros));
-        exchange(new Prepare("text"));
-
-        assertThat(getWriteMicros(textOrId, nowMicros + 9)).isEqualTo(isRestored ? nowMicros : nowMicros + 9);
-    }
-
-    @Test
-    void eachEqualResendTakesOneFirstTimestampAfterThePreparation() {
-        answerUnprepared(nowMicros);
-        answerUnprepared(nowMicros + 1);
-        assertThat(getWriteMicros(PREPARED_ID, nowMicros + 2)).isEqualTo(nowMicros + 2);
-        exchange(new Prepare("text"));
-
-        assertThat(Stream.of(3, 4, 5).map(offset -> getWriteMicros(PREPARED_ID, nowMicros + offset) - nowMicros))
-                .containsExactly(0L, 1L, 5L);
-    }
-
-    @Test
-    void secondResendKeepsTheFirstTimestamp() {
-        answerUnprepared(nowMicros);
-        exchange(new Prepare("first entry"));
-        answerUnprepared(nowMicros + 1);
-        exchange(new Prepare("second entry"));
-
-        assertThat(getWriteMicros(PREPARED_ID, nowMicros + 2)).isEqualTo(nowMicros);
-    }
-
-    @Test
-    void equalWriteAfterTheRequestTimeoutIsNoResend() {
-        answerUnprepared(nowMicros);
-        exchange(new Prepare("text"));
-
-        assertThat(getWriteMicros(PREPARED_ID, nowMicros + 2 * SECOND + 1)).isEqualTo(nowMicros + 2 * SECOND + 1);
-    }
-
-    /** It may be a new, equal write, which must be refused rather than lose. */
-    @Test
-    void resendIsNotConcurrentWithAWriteThatPrecededItsOwnIssue() {
-        answerUnprepared(nowMicros);
-        exchange(new Prepare("text"));
-        nowMicros += 1000;
-
-        IssueTime issueTime =
-                exchange(createRequest(PREPARED_ID, nowMicros)).origin().issueTime();
-
-        assertThat(issueTime.isConcurrentWith(nowMicros - 1, 1)).isFalse();
-        assertThat(issueTime.isConcurrentWith(nowMicros, 1)).isTrue();
-    }
-
     @Test
     void challengeExpires() {
         Batch request = createRequest("text", nowMicros);
@@ -444,15 +389,6 @@ final class RequestTrackerTest {
 
     private Message challenge(Message request) {
         return tracker.startChallenge(request, exchange(request), cause);
-    }
-
-    private void answerUnprepared(long timestampMicros) {
-        Batch request = createRequest(PREPARED_ID, timestampMicros);
-        tracker.expectResend(request, exchange(request), new Unprepared("unknown id", PREPARED_ID));
-    }
-
-    private long getWriteMicros(Object textOrId, long timestampMicros) {
-        return exchange(createRequest(textOrId, timestampMicros)).origin().getWriteMicros(timestampMicros);
     }
 
     private boolean isConfirmed(Message request) {

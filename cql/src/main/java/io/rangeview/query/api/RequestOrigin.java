@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param attempt null without a driver timestamp
  * @param earlierSchema for a confirmed attempt, the schema at its challenge. Otherwise one from a few seconds before its arrival
  * @param fencedTableNames the qualified names of tables, and the names of keyspaces, for which an earlier schema statement of its ordered session has an unknown outcome
- * @param firstTimestampMicros for a resend with a new driver timestamp, that of its first attempt. Otherwise {@link QueryOptions#NO_TIMESTAMP}
  */
 public record RequestOrigin(
         IssueTime issueTime,
@@ -26,8 +25,7 @@ public record RequestOrigin(
         long suspectedPauseMicros,
         @Nullable Attempt attempt,
         Schema earlierSchema,
-        List<String> fencedTableNames,
-        long firstTimestampMicros) {
+        List<String> fencedTableNames) {
     /** The origin of a request without a driver timestamp. */
     public static final RequestOrigin UNKNOWN = new RequestOrigin(IssueTime.UNKNOWN, 0, 0);
 
@@ -42,64 +40,18 @@ public record RequestOrigin(
             long suspectedPauseMicros,
             @Nullable Attempt attempt,
             Schema earlierSchema) {
-        this(
-                issueTime,
-                requestHash,
-                connectionMicros,
-                suspectedPauseMicros,
-                attempt,
-                earlierSchema,
-                List.of(),
-                QueryOptions.NO_TIMESTAMP);
+        this(issueTime, requestHash, connectionMicros, suspectedPauseMicros, attempt, earlierSchema, List.of());
     }
 
     public RequestOrigin withSuspectedPause(long pauseMicros) {
         return new RequestOrigin(
-                issueTime,
-                requestHash,
-                connectionMicros,
-                pauseMicros,
-                attempt,
-                earlierSchema,
-                fencedTableNames,
-                firstTimestampMicros);
+                issueTime, requestHash, connectionMicros, pauseMicros, attempt, earlierSchema, fencedTableNames);
     }
 
     /** Returns the origin of the resend that answers a challenge. It requires an {@link #attempt}. */
     public RequestOrigin toConfirmed(long challengeMicros, Schema challengeSchema) {
         Attempt awaitedAttempt = requireNonNull(attempt).withConfirmation(Attempt.Confirmation.AWAITED);
         return new RequestOrigin(
-                issueTime,
-                requestHash,
-                challengeMicros,
-                0,
-                awaitedAttempt,
-                challengeSchema,
-                fencedTableNames,
-                firstTimestampMicros);
-    }
-
-    /**
-     * Returns the origin of a resend whose first attempt had the timestamp {@code firstMicros}. The request may also be a new, equal
-     * write. So it keeps its own issue time, without an allowance, and a write that its client may have had acknowledged since {@code
-     * firstMicros} refuses it.
-     */
-    public RequestOrigin toResend(long firstMicros) {
-        IssueTime resendTime =
-                issueTime.equals(IssueTime.UNKNOWN) ? issueTime : new IssueTime(issueTime.latestMicros(), 0);
-        return new RequestOrigin(
-                resendTime,
-                requestHash,
-                connectionMicros,
-                suspectedPauseMicros,
-                attempt,
-                earlierSchema,
-                fencedTableNames,
-                firstMicros);
-    }
-
-    /** Returns the timestamp that orders a write whose request has {@code driverMicros}. */
-    public long getWriteMicros(long driverMicros) {
-        return firstTimestampMicros == QueryOptions.NO_TIMESTAMP ? driverMicros : firstTimestampMicros;
+                issueTime, requestHash, challengeMicros, 0, awaitedAttempt, challengeSchema, fencedTableNames);
     }
 }

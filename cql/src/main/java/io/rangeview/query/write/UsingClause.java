@@ -55,7 +55,7 @@ record UsingClause(
         if (explicitMicros != QueryOptions.NO_TIMESTAMP) {
             return WriteTimestamp.ofExplicit(explicitMicros).withAttempt(attempt);
         }
-        long driverMicros = origin.getWriteMicros(execution.options().timestampMicros());
+        long driverMicros = execution.options().timestampMicros();
         if (driverMicros == QueryOptions.NO_TIMESTAMP) {
             return WriteTimestamp.NONE.withAttempt(attempt);
         }
