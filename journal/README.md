@@ -162,6 +162,7 @@ describes today's.
 - [Faults on separate machines](design/real-machine-faults.md)
 - [Weakened checks outside the simulation](design/weakened-checks-on-processes.md)
 - [Checks that were loosened up to 0.4.0](design/restored-checks.md)
+- [Leads that needed no change to the code](design/reviewed-leads.md)
 - [Review of the data path](design/review-findings.md)
 
 ## Bugs

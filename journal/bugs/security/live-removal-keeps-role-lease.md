@@ -1,0 +1,15 @@
+# A node that missed the end of its removal accepted a dropped role
+
+**Found by** an independent model tester (access), from the code.
+
+**How it showed.** In the simulation, a node was cut off just after its last range had moved. It was recorded as removed while alive, and honoured a role after an acknowledged drop.
+
+**Cause.** A revocation waited only for nodes that were removed in their absence. It assumed that any other stops at once.
+
+**Fix.** A removed node counts as a lease holder until it has released its lease. It does so as it applies its removal, with a request of duration 0 to each peer. No peer renews a removed node's lease.
+
+**Rejected.** Waiting without a release, which would fail every revocation for a raised `max_staleness` after each `remove-node`.
+
+**Tests.** In `RevocationTest`: `dropWaitsForTheLeaseOfANodeThatIsIsolatedAsItsRemovalCompletes` and `nodeThatLearnsOfItsRemovalReleasesItsLease`. On four processes with `max_staleness = '1h'`, a `DROP ROLE` right after `remove-node` took 0.09 s.
+
+**Cost.** A release is not stored, and a node of 0.4.0 sends none. If a member misses it, or starts within one lease after the removal, revocations wait until a lease after the removal at most. With a raised `max_staleness` they are committed, but get `WriteTimeout`.
