@@ -173,6 +173,12 @@ public final class WriteProposer {
         if (refusal == null && write.mayTestExpiry() && write.findTableId().isPresent()) {
             refusal = refuseIfMarkedAsDrifted(write.findTableId().getAsInt());
         }
+        // A step runs the conditional writes that are queued behind its part, at the time of its own entry.
+        if (refusal == null
+                && (write.mayTestExpiry() || write.kind() == WriteKind.TRANSACTION_STEP)
+                && isSecondUnconfirmed()) {
+            refusal = createRetry(RequestException.Kind.UNAVAILABLE, "no other node has confirmed its leader's time");
+        }
         if (refusal != null) {
             callback.accept(refusal);
             return;
@@ -208,7 +214,7 @@ public final class WriteProposer {
 
     /** Returns the index of an entry that runs the next intent of {@code partition}, or -1 if this replica cannot propose now. */
     long proposeIntentStep(PartitionToken partition) {
-        return canPropose()
+        return canPropose() && !isSecondUnconfirmed()
                 ? propose(Command.encodeRunIntent(
                         getLeaderTimeMicros(),
                         partition,
@@ -571,7 +577,11 @@ public final class WriteProposer {
 
     /** A clock that may be ahead must not remove values. */
     boolean canProposeCleanup() {
-        return canPropose() && !environment.runtime().clusterClock().isSecondUnconfirmed();
+        return canPropose() && !isSecondUnconfirmed();
+    }
+
+    private boolean isSecondUnconfirmed() {
+        return environment.runtime().clusterClock().isSecondUnconfirmed();
     }
 
     private boolean isClockSynchronized() {

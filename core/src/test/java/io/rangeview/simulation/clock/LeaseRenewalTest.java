@@ -25,7 +25,6 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -249,7 +248,6 @@ final class LeaseRenewalTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[renewal before the expiry]")
     void fastLeaderRenewsALeaseThatHasNotExpired() {
         int leaderIndex = cluster.findLeaderIndex();
         advanceToMillisOfSecond(100);
