@@ -9,10 +9,14 @@ import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.OwnerFile;
 import io.rangeview.backup.task.Task;
+import io.rangeview.codec.Json;
+import io.rangeview.schema.Schema;
+import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds rounds to one {@link ArchiveSeries}. A round first copies the new images of every range. It then asks every range for the transaction
@@ -24,32 +28,46 @@ final class SeriesWriter {
     private final String backupName;
     private final List<ArchiveCursor> cursors;
     private final BitSet checkedRanges = new BitSet();
-    private long roleVersion;
+    private long roleFileId;
+
+    /** The version of the role history in that file, or -1 until this writer has stored one. */
+    private long roleHistoryVersion = -1;
+
+    /** That of the backup, until this writer has compared it with the cluster's. */
+    private @Nullable Schema uncheckedSchema;
+
     private ArchiveSeries.RoundName lastRound;
 
-    private SeriesWriter(
-            Driver driver, String backupName, ArchiveSeries.RoundName lastRound, ArchiveSeries.Round content) {
+    private SeriesWriter(Driver driver, String backupName, Manifest manifest) {
         this.driver = driver;
         this.backupName = backupName;
-        this.lastRound = lastRound;
-        this.cursors = new ArrayList<>(content.cursors());
-        this.roleVersion = content.roleVersion();
+        this.lastRound = new ArchiveSeries.RoundName(0, manifest.timeMicros(), manifest.timeMicros());
+        this.cursors = new ArrayList<>(
+                manifest.ranges().stream().map(ArchiveCursor::fromImage).toList());
+        this.uncheckedSchema = manifest.schema();
     }
 
     static SeriesWriter startSeries(Driver driver, String backupName, Manifest manifest) {
-        return new SeriesWriter(
-                driver,
-                backupName,
-                new ArchiveSeries.RoundName(0, manifest.timeMicros(), manifest.timeMicros()),
-                new ArchiveSeries.Round(
-                        manifest.ranges().stream().map(ArchiveCursor::fromImage).toList(), 0));
+        return new SeriesWriter(driver, backupName, manifest);
     }
 
-    /** Continues {@code series}, which has a round. */
+    /**
+     * Continues {@code series}, which has a round. A range without a segment starts at the backup again, because another history of it may have
+     * images before its cursor.
+     */
     static CompletableFuture<SeriesWriter> resumeSeries(Driver driver, ArchiveSeries series) {
         ArchiveSeries.RoundName lastRound = series.rounds().getLast();
         return driver.readJsonFile(lastRound.getFileName(series.backupName()), ArchiveSeries.Round.class)
-                .thenApply(content -> new SeriesWriter(driver, series.backupName(), lastRound, content));
+                .thenCombine(driver.readManifest(series.backupName()), (content, manifest) -> {
+                    var writer = new SeriesWriter(driver, series.backupName(), manifest);
+                    writer.lastRound = lastRound;
+                    for (int range = 0; range < content.cursors().size(); range++) {
+                        if (content.cursors().get(range).lastSegment().hasFile()) {
+                            writer.cursors.set(range, content.cursors().get(range));
+                        }
+                    }
+                    return writer;
+                });
     }
 
     String getBackupName() {
@@ -70,9 +88,30 @@ final class SeriesWriter {
                     cursors.set(range, requireNonNull(result.cursor()));
                     checkedRanges.set(range);
                 }))
+                .thenCompose(_ -> checkBackupSchema())
                 .thenCompose(_ -> findMinUnarchivedMicros())
                 .thenCompose(minMicros ->
                         writeRoles().thenCompose(_ -> writeRoundFile(Math.min(nowMicros, minMicros - 1))));
+    }
+
+    /** The backup may be of a history that the cluster has discarded. */
+    private CompletableFuture<Void> checkBackupSchema() {
+        Schema backupSchema = uncheckedSchema;
+        if (backupSchema == null) {
+            return CompletableFuture.allOf();
+        }
+        return driver.steps()
+                .awaitResult(driver.environment().metadataService().readLatest())
+                .thenAccept(metadata -> {
+                    Schema schema = metadata.schema();
+                    if (schema.version() <= backupSchema.version()
+                            && !schema.tables().equals(backupSchema.tables())) {
+                        throw new BackupException(
+                                BackupException.Kind.GAP,
+                                "the schema does not follow from that of backup " + backupName);
+                    }
+                    uncheckedSchema = null;
+                });
     }
 
     private Task createCopyTask(int range) {
@@ -103,10 +142,18 @@ final class SeriesWriter {
                 .awaitResult(driver.environment().metadataService().readRoleHistory())
                 .thenCompose(snapshot -> {
                     long version = snapshot.history().version();
-                    return version == roleVersion
-                            ? CompletableFuture.allOf()
-                            : writeJsonFile(ArchiveSeries.getRoleFileName(backupName, version), snapshot)
-                                    .thenRun(() -> roleVersion = version);
+                    if (version == roleHistoryVersion) {
+                        return CompletableFuture.allOf();
+                    }
+                    // Two histories of the cluster can have different roles at one version.
+                    return driver.steps()
+                            .runOnWorker(() -> Hashes.hashBytes(Json.encode(snapshot)) >>> 1)
+                            .thenCompose(
+                                    fileId -> writeJsonFile(ArchiveSeries.getRoleFileName(backupName, fileId), snapshot)
+                                            .thenRun(() -> {
+                                                roleFileId = fileId;
+                                                roleHistoryVersion = version;
+                                            }));
                 });
     }
 
@@ -116,7 +163,7 @@ final class SeriesWriter {
                     "the cluster time or an unfinished logged batch precedes backup " + backupName);
         }
         var round = new ArchiveSeries.RoundName(lastRound.number() + 1, lastRound.startMicros(), endMicros);
-        return writeJsonFile(round.getFileName(backupName), new ArchiveSeries.Round(List.copyOf(cursors), roleVersion))
+        return writeJsonFile(round.getFileName(backupName), new ArchiveSeries.Round(List.copyOf(cursors), roleFileId))
                 .thenRun(() -> lastRound = round);
     }
 

@@ -42,6 +42,10 @@ public record ArchiveSegment(
     /** One image of a segment. */
     public record Element(long index, long timeMicros, ArchivedChange change) {}
 
+    public boolean hasFile() {
+        return id != START_ID;
+    }
+
     public String getFileName(String directory) {
         return "%s/%x-%x-%x-%x-%x.changes"
                 .formatted(directory, id, previousId, minTimeMicros, maxTransactionMicros, schemaVersion);

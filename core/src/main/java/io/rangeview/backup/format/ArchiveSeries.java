@@ -42,7 +42,8 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds, List<Loss
      * The content of a round.
      *
      * @param cursors by range index
-     * @param roleVersion names the file with the roles and their history, which reaches back beyond the previous round
+     * @param roleVersion names the file with the roles and their history, which reaches back beyond the previous round. It is a hash of the
+     *     content, and in rounds of 0.4.0 the version of that history
      */
     public record Round(List<ArchiveCursor> cursors, long roleVersion) {
         /** Returns whether {@code fileNames}, the listing of the range's directory, has all its segments up to this round. */

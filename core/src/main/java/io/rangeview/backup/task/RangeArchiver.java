@@ -12,8 +12,10 @@ import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.image.ImagePosition;
 import io.rangeview.table.snapshot.RangeScan;
 import io.rangeview.table.state.RangeState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -40,6 +42,9 @@ final class RangeArchiver {
 
     /** The size of the next record if the last segment had no memory for it, and otherwise 0. */
     private int nextRecordBytes;
+
+    /** The leader time tells apart the entries that two histories have at one index. */
+    private record ImageId(long index, long timeMicros) {}
 
     RangeArchiver(TaskEnvironment environment, LocalReplicas replicas, Steps steps, Task.ArchiveRange task) {
         this.environment = environment;
@@ -79,10 +84,55 @@ final class RangeArchiver {
             }
             return replicas.openSnapshot(current.replica())
                     .thenCompose(snapshot -> replicas.openScan(snapshot, new SchemaCache()))
-                    .thenCompose(scan -> steps.repeatStep(() -> copySegment(scan))
+                    .thenCompose(scan -> checkLastSchemaImage(scan)
+                            .thenCompose(_ -> steps.repeatStep(() -> copySegment(scan)))
                             .thenApply(_ -> createResult(scan.getState()))
                             .whenComplete((_, _) -> scan.close()));
         });
+    }
+
+    /** A schema image is outside the digests. If one is the last image up to the cursor, the last segment must end with it. */
+    private CompletableFuture<Void> checkLastSchemaImage(RangeScan scan) {
+        if (task.isCursorChecked() || !lastSegment.hasFile()) {
+            return CompletableFuture.allOf();
+        }
+        return steps.runOnWorker(() -> findLastSchemaImage(scan))
+                .thenCompose(image -> image.map(this::compareWithLastSegment).orElseGet(CompletableFuture::allOf));
+    }
+
+    private Optional<ImageId> findLastSchemaImage(RangeScan scan) {
+        ImageLog log = openImageLog(scan);
+        ImagePosition lastPosition = log.findLastPosition(task.cursor().index());
+        List<ImageId> images = new ArrayList<>();
+        if (lastPosition != null) {
+            log.visitImageHeads(lastPosition.getPredecessor(), lastPosition.index(), image -> {
+                if (ArchivedChange.isSchemaVersion(image.payload())) {
+                    images.add(new ImageId(image.position().index(), image.timeMicros()));
+                }
+                return false;
+            });
+        }
+        return images.stream().findFirst();
+    }
+
+    /** A lost segment does not end the series here, because the file may return. */
+    private CompletableFuture<Void> compareWithLastSegment(ImageId image) {
+        String name = lastSegment.getFileName(task.directory());
+        return steps.awaitResult(environment.storage().readFile(task.location(), name))
+                .thenCompose(file -> steps.runOnWorker(
+                        () -> ArchiveSegment.decodeFile(name, file).getLast()))
+                .handle((element, failure) -> {
+                    if (failure == null) {
+                        checkSchemaHistory(image.equals(new ImageId(element.index(), element.timeMicros())));
+                    } else if (BackupException.fromFailure(failure).getKind() != BackupException.Kind.INVALID) {
+                        throw BackupException.fromFailure(failure);
+                    }
+                    return null;
+                });
+    }
+
+    private static ImageLog openImageLog(RangeScan scan) {
+        return new ImageLog(scan.getSnapshot(), scan.getState().getKeyspace(), ImageLog.ARCHIVE_LOG_ID);
     }
 
     /** Yields whether more images may follow. */
@@ -125,7 +175,7 @@ final class RangeArchiver {
     }
 
     private byte[] encodeSegment(RangeScan scan, ArchiveSegment.Builder builder, int maxRecordBytes) {
-        var log = new ImageLog(scan.getSnapshot(), scan.getState().getKeyspace(), ImageLog.ARCHIVE_LOG_ID);
+        ImageLog log = openImageLog(scan);
         ImagePosition start = position;
         IntPredicate recordFilter = recordBytes -> {
             nextRecordBytes = recordBytes > maxRecordBytes ? recordBytes : 0;

@@ -146,6 +146,11 @@ public sealed interface ArchivedChange extends Encodable {
         return tag == PART_TAG || tag == PART_WITH_PARTITION_TAG ? new TransactionPart(payload.readLong()) : null;
     }
 
+    /** Reads only the tag of {@code payload}. */
+    static boolean isSchemaVersion(ByteReader payload) {
+        return payload.readByte() == SCHEMA_TAG;
+    }
+
     static ArchivedChange readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {

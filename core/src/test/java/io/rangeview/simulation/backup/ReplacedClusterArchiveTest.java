@@ -6,16 +6,23 @@ import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.Manifest;
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +37,10 @@ final class ReplacedClusterArchiveTest {
     void copyDisksOfPausedArchive() {
         jobId = ArchiveFixtures.startArchive(cluster);
         cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
+        pauseArchiveAndCopyDisks();
+    }
+
+    private void pauseArchiveAndCopyDisks() {
         ArchiveFixtures.waitUntilArchived(cluster);
         submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
         cluster.runFor(Duration.ofSeconds(2));
@@ -58,7 +69,6 @@ final class ReplacedClusterArchiveTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[round of a time after the replacement]")
     void otherSchemaWithTheDiscardedVersionBeforeTheCursorEndsTheSeries() {
         restartNodes();
         restartNodes();
@@ -74,6 +84,115 @@ final class ReplacedClusterArchiveTest {
     }
 
     @Test
+    void schemaChangeBeforeTheCursorOfARangeWithoutASegmentIsArchived() {
+        resumeArchive();
+        takeBackup();
+        cluster.runFor(Duration.ofSeconds(30));
+        pauseArchiveAndCopyDisks();
+        restartNodes(3);
+        resumeArchive();
+        ArchiveFixtures.waitUntilArchived(cluster);
+        replaceDisks();
+        changeTable(Shipments.TABLE.withDefaultTtlSeconds(3600));
+        restartNodes(4);
+        resumeArchive();
+
+        long timeMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        String tableName = ArchiveFixtures.restoreTable(cluster, timeMicros);
+
+        assertThat(getMetadata(cluster)
+                        .schema()
+                        .findTable(Shipments.KEYSPACE, tableName)
+                        .defaultTtlSeconds())
+                .isEqualTo(3600);
+    }
+
+    @Test
+    void firstSchemaChangeBeforeTheCursorEndsTheSeries() {
+        restartNodes(3);
+        resumeArchive();
+        ArchiveFixtures.waitUntilArchived(cluster);
+        replaceDisks();
+        changeTable(Shipments.TABLE.withDefaultTtlSeconds(3600));
+        restartNodes(4);
+
+        assertLaterTimeIsNotInFirstSeries();
+    }
+
+    @Test
+    void backupWithADiscardedSchemaIsNotContinued() {
+        changeTable(Shipments.TABLE.withDefaultTtlSeconds(3600));
+        String backupName = takeBackup();
+        replaceDisks();
+        restartNodes(4);
+        resumeArchive();
+
+        long timeMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+
+        assertThat(findRound(backupName, timeMicros)).isNull();
+    }
+
+    @Test
+    void otherRolesWithTheDiscardedVersionAreArchived() {
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("discarded", null, List.of(), true)));
+        long discardedVersion = readRoleHistoryVersion();
+        resumeArchive();
+        long earlierMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        replaceDisks();
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("current", null, List.of(), true)));
+        assertThat(readRoleHistoryVersion()).isEqualTo(discardedVersion);
+        restartNodes(2);
+        resumeArchive();
+
+        long laterMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+
+        assertThat(readArchivedRoles(laterMicros)).extracting(Role::name).containsExactly("current");
+        assertThat(readArchivedRoles(earlierMicros)).extracting(Role::name).containsExactly("discarded");
+    }
+
+    private long readRoleHistoryVersion() {
+        return cluster.waitFor(cluster.call(
+                        cluster.getMachine(0), node -> node.getMetadataService().readRoleHistory()))
+                .history()
+                .version();
+    }
+
+    private List<Role> readArchivedRoles(long timeMicros) {
+        String backupName = ArchiveFixtures.listBackupNames(cluster).getFirst();
+        var round = readJsonFile(findRound(backupName, timeMicros).getFileName(backupName), ArchiveSeries.Round.class);
+        return readJsonFile(ArchiveSeries.getRoleFileName(backupName, round.roleVersion()), RoleHistory.Snapshot.class)
+                .findRoles(timeMicros);
+    }
+
+    private <T> T readJsonFile(String name, Class<T> type) {
+        byte[] file = cluster.waitFor(cluster.getCluster().getBackupStorage().readFile(ArchiveFixtures.LOCATION, name));
+        return BackupFile.decodeJson(name, file, type);
+    }
+
+    private String takeBackup() {
+        String backupName = Manifest.createBackupName(
+                ArchiveFixtures.listBackupNames(cluster),
+                Instant.EPOCH.plus(ArchiveFixtures.getTimeMicros(cluster), ChronoUnit.MICROS));
+        BackupFixtures.completeJob(
+                cluster, JobKind.BACKUP, BackupOptions.createForBackup(ArchiveFixtures.LOCATION, backupName, 0));
+        return backupName;
+    }
+
+    private void resumeArchive() {
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+    }
+
+    private void restartNodes(int restartCount) {
+        for (int count = 0; count < restartCount; count++) {
+            restartNodes();
+        }
+    }
+
+    @Test
     void seriesContinuesAfterARestart() {
         archiveSchemaChange();
         restartNodes();
@@ -82,7 +201,7 @@ final class ReplacedClusterArchiveTest {
     }
 
     private void archiveSchemaChange() {
-        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+        resumeArchive();
         changeTable(ChangeStreams.setEnabled(Shipments.TABLE, true));
         ArchiveFixtures.waitUntilArchived(cluster);
     }
@@ -113,7 +232,7 @@ final class ReplacedClusterArchiveTest {
 
     private void assertLaterTimeIsNotInFirstSeries() {
         restartNodes();
-        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.RUNNING));
+        resumeArchive();
 
         assertThat(findLaterRoundInFirstSeries())
                 .as("round of a time after the replacement")
@@ -123,10 +242,12 @@ final class ReplacedClusterArchiveTest {
     private ArchiveSeries.RoundName findLaterRoundInFirstSeries() {
         long timeMicros = ArchiveFixtures.markTime(cluster);
         ArchiveFixtures.waitUntilArchived(cluster);
+        return findRound(ArchiveFixtures.listBackupNames(cluster).getFirst(), timeMicros);
+    }
+
+    private ArchiveSeries.RoundName findRound(String backupName, long timeMicros) {
         return cluster.waitFor(ArchiveSeries.listRounds(
-                        cluster.getCluster().getBackupStorage(),
-                        ArchiveFixtures.LOCATION,
-                        ArchiveFixtures.listBackupNames(cluster).getFirst()))
+                        cluster.getCluster().getBackupStorage(), ArchiveFixtures.LOCATION, backupName))
                 .findRound(timeMicros);
     }
 }
