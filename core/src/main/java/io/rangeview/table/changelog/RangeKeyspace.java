@@ -39,7 +39,9 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         /** Present from the detection of drift until the metadata has applied its report. A snapshot keeps it. */
         PENDING_DRIFT_REPORT,
         /** With witnesses: up to this index, the replica has merged every write after the verified index into its rows. */
-        MERGED_INDEX
+        MERGED_INDEX,
+        /** From feature version 7: the candidates for a missed update among the trimmed entries that no majority had verified. */
+        TRIMMED_CANDIDATES
     }
 
     public RangeBounds getBounds() {

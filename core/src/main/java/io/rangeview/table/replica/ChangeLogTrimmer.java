@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
@@ -35,7 +36,8 @@ final class ChangeLogTrimmer {
     }
 
     /** Deletes the records that are older than {@code retention} or not among the latest {@code maxBytes}. */
-    void trimChangeLog(BaseReplica replica, Duration retention, long maxBytes, boolean keepsPinnedRecords) {
+    void trimChangeLog(
+            BaseReplica replica, Duration retention, long maxBytes, boolean keepsPinnedRecords, int featureVersion) {
         if (isTrimming || !runtime.clusterClock().isSynchronized()) {
             return;
         }
@@ -46,6 +48,8 @@ final class ChangeLogTrimmer {
         ChangeLog changeLog = new ChangeLog(replica.getStore(), replica.getKeyspace());
         boolean hasWitnesses =
                 !replica.getRaftGroup().getMembership().witnesses().isEmpty();
+        // Release 0.4.0 would keep that record through a snapshot.
+        boolean storesCandidates = featureVersion >= FeatureVersions.CORRECTED_APPLY;
         WriteBarrier barrier = replica.getMember().getBarrier();
         barrier.beginTask();
         runtime.backgroundWorkers()
@@ -57,6 +61,10 @@ final class ChangeLogTrimmer {
                             WriteSet writes = changeLog.planTrim(trimIndex);
                             if (hasWitnesses && trimIndex > verifiedIndex) {
                                 MissedUpdates.auditBeforeTrim(replica, changeLog, trimIndex, writes);
+                            }
+                            if (storesCandidates && trimIndex > verifiedIndex) {
+                                MissedUpdates.storeTrimmedCandidates(
+                                        replica, changeLog, verifiedIndex, trimIndex, writes);
                             }
                             replica.getStore().write(writes);
                             try (StoreIterator records = changeLog.openIterator(0, false)) {

@@ -18,8 +18,10 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,9 +94,8 @@ final class MissedUpdates {
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
         listUnverifiedEntries(
                 replica,
-                changeLog,
                 workers,
-                MissedUpdates::isUnmergedCandidate,
+                afterIndex -> listCandidates(changeLog, MissedUpdates::isUnmergedCandidate, afterIndex, Long.MAX_VALUE),
                 VerifiedIndexes::loadMergedIndex,
                 indexes -> callback.accept(
                         indexes == null && hasMergedAllUnverifiedWrites(replica) ? List.of() : indexes));
@@ -118,31 +119,51 @@ final class MissedUpdates {
                         <= replica.getDriftDetector().getMajorityIndex();
     }
 
-    /** Passes null to {@code callback} if those entries are trimmed or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */
+    /** Adds to {@code writes} the candidates after {@code verifiedIndex} that an audit needs after a trim up to {@code trimIndex}. It blocks on the disk. */
+    static void storeTrimmedCandidates(
+            BaseReplica replica, ChangeLog changeLog, long verifiedIndex, long trimIndex, WriteSet writes) {
+        CandidateList candidates = listAllCandidates(replica, changeLog, verifiedIndex, trimIndex);
+        if (candidates.isComplete()) {
+            new TrimmedCandidates(verifiedIndex, trimIndex, candidates.indexes())
+                    .writeCandidates(replica.getKeyspace(), writes);
+        }
+    }
+
+    /** Passes null to {@code callback} if those entries are lost or damaged, or have over {@link #MAX_LISTED_CANDIDATES} candidates. */
     static void listUnverifiedCandidates(
             BaseReplica replica, ChangeLog changeLog, WorkerPool workers, Consumer<@Nullable List<Long>> callback) {
         listUnverifiedEntries(
-                replica, changeLog, workers, MissedUpdates::isCandidate, VerifiedIndexes::loadIndex, callback);
+                replica,
+                workers,
+                afterIndex -> listAllCandidates(replica, changeLog, afterIndex, Long.MAX_VALUE),
+                VerifiedIndexes::loadIndex,
+                callback);
     }
 
     private static void listUnverifiedEntries(
             BaseReplica replica,
-            ChangeLog changeLog,
             WorkerPool workers,
-            Predicate<EntryChanges> filter,
+            LongFunction<CandidateList> lister,
             ToLongBiFunction<StoreReader, RangeKeyspace> startLoader,
             Consumer<@Nullable List<Long>> callback) {
         long majorityIndex = replica.getDriftDetector().getMajorityIndex();
         workers.submit(
-                () -> CheckedRead.run(() -> listCandidates(
-                        changeLog,
-                        filter,
-                        Math.max(majorityIndex, startLoader.applyAsLong(replica.getStore(), replica.getKeyspace())),
-                        Long.MAX_VALUE)),
+                () -> CheckedRead.run(() -> lister.apply(
+                        Math.max(majorityIndex, startLoader.applyAsLong(replica.getStore(), replica.getKeyspace())))),
                 read -> {
                     CandidateList candidates = read.value();
                     callback.accept(candidates != null && candidates.isComplete() ? candidates.indexes() : null);
                 });
+    }
+
+    /** Includes the {@link TrimmedCandidates}. */
+    private static CandidateList listAllCandidates(
+            BaseReplica replica, ChangeLog changeLog, long afterIndex, long lastIndex) {
+        var trimmed = TrimmedCandidates.loadCandidates(replica.getStore(), replica.getKeyspace(), afterIndex);
+        CandidateList retained = listCandidates(changeLog, MissedUpdates::isCandidate, trimmed.lastIndex(), lastIndex);
+        List<Long> indexes = Stream.concat(trimmed.indexes().stream(), retained.indexes().stream())
+                .toList();
+        return new CandidateList(indexes, retained.isComplete() && indexes.size() <= MAX_LISTED_CANDIDATES);
     }
 
     private static CandidateList listCandidates(

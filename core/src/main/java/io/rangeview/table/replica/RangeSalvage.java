@@ -67,6 +67,7 @@ public final class RangeSalvage {
         copyStateRecord(StateRecord.PENDING_DRIFT_REPORT);
         copyStateRecord(StateRecord.VERIFIED_INDEX);
         copyStateRecord(StateRecord.MERGED_INDEX);
+        copyStateRecord(StateRecord.TRIMMED_CANDIDATES);
         byte[] checkpoint = readStateRecord(source, StateRecord.CHECKPOINT);
         byte[] encodedSchema = copyStateRecord(StateRecord.SCHEMA);
         if (checkpoint != null && encodedSchema != null) {

@@ -202,7 +202,12 @@ public final class ReplicaHost {
         for (BaseReplica replica : listReplicas()) {
             replica.getMember()
                     .getChangeLogTrimmer()
-                    .trimChangeLog(replica, retention, limitBytes / members.size(), keepsPinnedRecords);
+                    .trimChangeLog(
+                            replica,
+                            retention,
+                            limitBytes / members.size(),
+                            keepsPinnedRecords,
+                            environment.getMetadata().features().activeVersion());
         }
     }
 

@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.node.NodeOptions;
-import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.request.RequestException;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +37,6 @@ final class LateAuditTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[drivers after the audit]")
     void findsAMissedUpdateThatTheSizeLimitHasTrimmedFromTheChangeLog() {
         NodeOptions defaults = NodeOptions.DEFAULT;
         ShipmentCluster cluster = new ShipmentCluster(
@@ -60,20 +60,35 @@ final class LateAuditTest {
 
         cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
         cluster.getMachine(driftedIndex).skipWrite();
+        List<CompletableFuture<?>> writes = new ArrayList<>();
         for (int id = 0; id < rowCount; id++) {
-            var _ = cluster.startWrite(
-                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER, 10)));
+            writes.add(cluster.startWrite(
+                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER, 10))));
             cluster.runFor(Duration.ofMillis(100));
         }
         cluster.runFor(Duration.ofMinutes(5));
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
         cluster.runFor(Duration.ofSeconds(30));
 
-        for (Machine machine : cluster.getMachines().subList(0, 2)) {
-            assertThat(ShipmentCluster.listValues(cluster.listStoredRows(machine, Shipments.TABLE), Shipments.DRIVER))
-                    .as("drivers after the audit")
-                    .hasSize(rowCount)
-                    .containsOnly(NEW_DRIVER);
-        }
+        assertThat(writes.getFirst()).as("skipped write").isCompleted();
+        List<Integer> expectedDrivers = writes.stream()
+                .map(write -> isRefused(write) ? OLD_DRIVER : NEW_DRIVER)
+                .toList();
+        assertThat(listDrivers(cluster, 0))
+                .as("drivers after the audit")
+                .containsExactlyInAnyOrderElementsOf(expectedDrivers)
+                .isEqualTo(listDrivers(cluster, 1));
+    }
+
+    /** Without chain reports, the leader finds its followers lagging, and refuses some writes before they enter the log. */
+    private static boolean isRefused(CompletableFuture<?> write) {
+        return write.isCompletedExceptionally()
+                && write.exceptionNow() instanceof RequestException failure
+                && failure.getKind() == RequestException.Kind.OVERLOADED;
+    }
+
+    private static List<Integer> listDrivers(ShipmentCluster cluster, int machineIndex) {
+        return ShipmentCluster.listValues(
+                cluster.listStoredRows(cluster.getMachine(machineIndex), Shipments.TABLE), Shipments.DRIVER);
     }
 }
