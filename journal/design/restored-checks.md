@@ -43,7 +43,9 @@ All four seeds then recovered, within 2 to 39 s. The divisor ended in 11 of the 
 Six expected failures were deleted when transactions replaced that protocol.
 
 - Three show parts that win in only some partitions. They still fail, and batches that an upgrade finds unfinished still take that code. They are back in `BatchOrderTest`, and in the known issues.
-  No fix was tried: old entries must keep their outcome.
+  An attempt removed the row limits of `UnfinishedParts` and of the pinned writes. Two of the three tests then passed, but the checkpoint grew without a bound while one part was delayed: 0.27 MB after 4,097 writes to its cells, and 2.7 MB after 40,000.
+  It also changes what old entries do, so it was dropped. In two of the three histories, 0.3.0 itself has already raised the rank or forgotten the check, because no later release sends one.
+  Only the delayed part can go wrong after the upgrade. A rule of feature version 7 could refuse writes to its partition once the pinned writes are full; it was not built.
 - Three show the refusal or acceptance of a `BATCH_CHECK`, which no node has sent since 0.4.0. Transactions got tests of a batch behind a failed condition, and of a home range that is unavailable. These three stay deleted.
 
 ## The drills

@@ -17,7 +17,8 @@ The second travels in a keep-alive frame, whose payload 0.4.0 ignores, at most o
 half a second exceed that, as does the tolerated drift during a round of votes among 60 nodes. It also left out the later pages of a view.
 
 **A bug of this fix,** found by another independent model tester: one node whose clocks jumped by 1.8 s, or drifted by 8% during a stop of 22 s, made all nodes hide values up to 1.7 s early.
-A third tester showed the same after a partition. After a gap of 300 ms between its ticks, or a time without peers, a node now passes on no second of its own until a peer has confirmed its time (`StallGuard`). Its reads of such an expiry wait for that, and so do its removals, which 0.4.0 also made early. Its conditions still use its own time: `LeaseRenewalTest.fastLeaderRenewsALeaseThatHasNotExpired` is expected to fail.
+A third tester showed the same after a partition. After a gap of 300 ms between its ticks, or a time without peers, a node now passes on no second of its own until a peer has confirmed its time (`StallGuard`). Its reads of such an expiry wait for that, and so do its removals, which 0.4.0 also made early. So do its conditions and writes by list index (`LeaseRenewalTest.fastLeaderRenewsALeaseThatHasNotExpired`),
+and the steps of transactions, which run queued conditions at the time of their own entry. The coordinator retries them. Plain writes do not wait.
 
 **Rejected.** Hiding a value only after a log entry of its second needs an entry each second in every range, and a proof of a view would have to carry that time for each range.
 Raising the cluster time itself would hide a pause from `PauseGuard`. Making only conditions wait leaves two reads that disagree. The first test of the batch passed without
@@ -27,4 +28,4 @@ the fix, because the renewal overtook the batches for which the reads waited.
 
 **Cost.** A value expires by the fastest confirmed cluster time, which drift can put ahead between two votes, and a slower leader gives its entries one time until it has caught up.
 
-**Limits.** A node ignores a second that is over 2 s ahead, because such clocks disagree, and the rules for pauses and uncertain times apply. A node of 0.4.0 passes on no second.
+**Limits.** A node ignores a second that is over 2 s ahead, because such clocks disagree, and the rules for pauses and uncertain times apply. A node of 0.4.0 passes on no second. A jump of under 300 ms is no gap between ticks, so values can expire that much early.

@@ -17,6 +17,9 @@ The chains, digests and candidates are equal in both, so every audit has the sam
 A rule that keeps C's rows in the first history therefore lets one faulty replica replace two correct ones in the second. Waiting for an operator at each such mismatch would keep C's rows, but A and B have answered by then,
 and one drifted replica would need an operator. Only waiting for all three chains prevents those answers, and then one dead node stops the range.
 
-Two equal faults need five replicas, which [outvote them](two-of-five-confirm-each-other.md). A fault that all replicas share needs a second implementation. No code was tried, and no second reviewer has checked this argument.
+Two equal faults need five replicas, which [outvote them](two-of-five-confirm-each-other.md). A fault that all replicas share needs a second implementation. No code was tried.
+
+**Review.** A second reviewer agrees that three replicas cannot choose the right rows, and that no fix keeps a range writable while one is down. But the loss itself is avoidable at a cost:
+answer only after all three chains, and stop at every mismatch. That gives up the tolerance of one dead node, and the automatic repair of one drifted replica.
 
 **Test.** `IdenticalDriftTest` is expected to fail.

@@ -10,8 +10,11 @@ and the status named neither. With the default retention, this takes an outage o
 
 **Fix.** Age no longer trims a record after the stored index of the last match of a majority. The seed now replaces the drifted replica at 25 s, without an operator.
 
-**What remains.** The limit in bytes still trims such records, because it protects the disk. A range acknowledges few writes without that match.
+The limit in bytes still trims such records, because it protects the disk. From feature version 7, the same write stores their candidates (`TrimmedCandidates`), and the audit lists those first.
+Release 0.4.0 would keep that record through a snapshot, so it is not written while a rollback is possible.
 
-**Test.** `LateAuditTest`. Its case with a limit of 4 KiB reproduces what remains: both replicas wait for the third, and one keeps the old row. It is expected to fail.
+**Limit.** As without a trim, an audit with over 256 candidates fails.
 
-**Cost.** One read for each range and trimming.
+**Test.** `LateAuditTest`. Its case with a limit of 4 KiB had expected the new value in all 100 rows, although 11 writes are refused as not applied. It now expects exactly the others, on both replicas, and fails without the fix.
+
+**Cost.** One read for each range and trimming, and a second pass over trimmed records that no majority has verified.

@@ -15,8 +15,12 @@ The first version also counted new roles and grants, whose loss gives nobody acc
 (`RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`).
 
 **Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
-Until it hears of another survivor, its input equals that of a history without the drop, so no fix covers that time. Afterwards, one could. None was tried: stopping the recovered nodes would let any
-long-absent node stop a serving cluster, and merging the roles needs to tell a dropped role from one created since. `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored` is expected to fail.
+Until it hears of another survivor, its input equals that of a history without the drop, so no fix covers that time. Afterwards, one could. Stopping the recovered nodes would let any
+long-absent node stop a serving cluster. `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored` and `recoveryBesideARunningSurvivorRestoresNoDroppedRole` are expected to fail.
+
+**Failed attempt.** A survivor that was ahead only in its roles adopted the recovery, and submitted a drop of each role that differed from its own. Both tests then passed. But a survivor that returned
+later also dropped a role that had been created since the recovery. And it adopts before the drop commits, so a crash in between would lose the only record of the revocation. Four test cases of the exit and the second recovery failed too.
+A sound merge needs the roles of the recovery point as its base, and must commit before the survivor adopts. That was not built.
 
 **Follow-up.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
 A node that has revoked access since a recovery now refuses one from another branch (`secondRecoveryUndoesNoDropThatFollowedTheFirst`). If each survivor has a revocation that the other lacks, one must be emptied.

@@ -8,6 +8,9 @@
 
 **Why no server can prevent it.** The requests have the same bytes, order and timing as those of an application that has made the calls in the other order. Refusing them would refuse all pipelining.
 
+A second reviewer confirmed this in the source of 4.10.0, whose request constructors take the timestamp, and by logging the requests. Both orders of a prepared and a text statement sent the text first.
+Both orders of a new and a known prepared statement sent `PREPARE`, the known one, and then the new one. So not even the `PREPARE` shows the order of the calls.
+
 **Remedy.** With the `timestamp` option on each write, from one generator, 0 of 250 trials failed. The manual had promised the order without it, and now requires it.
 
 **Test.** None: a test of the server cannot show it.
