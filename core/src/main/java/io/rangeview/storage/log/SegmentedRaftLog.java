@@ -252,7 +252,8 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
                 buffer.setSegmentCountLimit(segmentCount);
                 trimSegments();
             }
-            requestSync(Runnable::run, () -> {});
+            // Nothing waits for this sync. A failure that is thrown on the writer's thread would end the process.
+            requestSync(_ -> {}, () -> {});
         }
     }
 

@@ -60,6 +60,20 @@ final class SimulatedRaftLogTest extends RaftLogContract {
     }
 
     @Test
+    void diskLimitThrowsNoFailureOnTheWriterThread() {
+        directory.failAfter(0);
+        log.saveNodeValue(1, 1);
+        log.limitDiskBytes(0);
+        List<Runnable> tasks = new ArrayList<>();
+        log.requestSync(tasks::add, () -> {});
+
+        log.writeFrame();
+        log.syncFrame();
+
+        assertThatThrownBy(tasks.getFirst()::run).isExactlyInstanceOf(StorageException.class);
+    }
+
+    @Test
     void failsEveryCallbackAfterDiskFailure() {
         directory.failAfter(0);
         log.saveNodeValue(1, 1);
