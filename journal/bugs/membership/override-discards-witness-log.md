@@ -28,3 +28,6 @@ Only the survivor's own status now ends the wait. Without `--keep`, it must also
 **Tests.** `OverrideBesideWitnessTest`, whose case with a gap is expected to fail, and `RangeOverrideTest`.
 
 **Cost.** The override waits for the copy, and at least a second after the survivor's start. A survivor with a full disk needs space first. Members of such a range exchange two small messages a second.
+
+**A witness of release 0.4.0.** An independent model tester (layouts) lost 15 and 7 of 64 writes with exit code 0 during an upgrade: such a witness reports only its commit index, which a restart rewinds.
+The override now needs `--keep` while one is live, and advises upgrading it (`RangeOverrideTest.discardsTheUnknownLogOfAnOldWitnessOnlyIfForced`, which failed before).

@@ -10,3 +10,6 @@
 **Tests.** `WitnessLayoutTest.secondCopyDoesNotWaitForTheViewsOfAnEarlierMove` and `secondCopyStartsIfTheTwoLiveReplicasHaveNoLink`.
 
 **Cost.** A replica that restarts beside such a link starts a copy, which its return cancels.
+
+**A regression, open and without a test.** An independent model tester (layouts) paused a second replica for 2 s beside a dead one, and two ranges replaced the dead replica before its timeout. No request failed.
+The probable cause is that a report of an unavailable node lasts for 3 s, so a node that has just returned looks like a broken link.

@@ -18,6 +18,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.table.replica.SurvivorCheck;
 import java.net.InetAddress;
@@ -115,14 +116,26 @@ final class ClusterOperations {
         String laterLogAddresses = listMembersWithLaterLogs(metadata, (int) range, survivorId, statuses).stream()
                 .map(member -> member.info().address())
                 .collect(Collectors.joining(" and "));
-        if (!isForced && !laterLogAddresses.isEmpty() && !placement.hasLiveMajority(statuses::containsKey)) {
+        boolean checksLogs = !isForced && !placement.hasLiveMajority(statuses::containsKey);
+        String overrideCommand =
+                "recover-range --ranges " + range + "-" + range + " --keep " + survivorAddress + " --accept-data-loss";
+        Member oldWitness = findWitnessWithUnknownLog(metadata, placement, statuses);
+        if (checksLogs && oldWitness != null) {
+            throw new AdminException(
+                    HTTP_CONFLICT,
+                    "range " + range + " is unchanged: the witness "
+                            + oldWitness.info().address()
+                            + " runs release 0.4.0, which does not report whether its log has later writes."
+                            + " Upgrade the surviving nodes, or give up such writes with " + overrideCommand);
+        }
+        if (checksLogs && !laterLogAddresses.isEmpty()) {
             throw new AdminException(
                     HTTP_CONFLICT,
                     "range " + range + " is unchanged: " + laterLogAddresses + " holds later writes than "
                             + survivorAddress
                             + ", which cannot copy them, usually because that log no longer has the entries in between."
-                            + " Start another member of the range, or give up those writes with recover-range --ranges "
-                            + range + "-" + range + " --keep " + survivorAddress + " --accept-data-loss");
+                            + " Start another member of the range, upgrade a survivor of release 0.4.0, or give up those writes with "
+                            + overrideCommand);
         }
         int epoch = placement.epoch();
         metadataAccess.submitCommand(new MetadataCommand.OverrideRange((int) range, epoch, survivorId, isForced));
@@ -166,6 +179,19 @@ final class ClusterOperations {
         if (cause != null) {
             throw new AdminException(AdminException.HTTP_TOO_EARLY, "the survivor of range " + range + " " + cause);
         }
+    }
+
+    private static @Nullable Member findWitnessWithUnknownLog(
+            ClusterMetadata metadata, RangePlacement placement, Map<Long, NodeStatus> statuses) {
+        return metadata.members().stream()
+                .filter(member -> {
+                    NodeStatus status = statuses.get(member.getId());
+                    return status != null
+                            && placement.isWitnessedBy(member.getId())
+                            && status.process().latestFeatureVersion() < FeatureVersions.CORRECTED_APPLY;
+                })
+                .findFirst()
+                .orElse(null);
     }
 
     private static List<Member> listMembersWithLaterLogs(

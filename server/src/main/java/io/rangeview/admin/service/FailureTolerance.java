@@ -9,6 +9,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.space.DiskLevel;
+import io.rangeview.storage.space.DiskReservations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ final class FailureTolerance {
         Set<Long> receiverIds = metadata.members().stream()
                 .filter(Member::isActive)
                 .map(Member::getId)
-                .filter(nodeId -> statuses.containsKey(nodeId) && canStoreEntries(statuses.get(nodeId)))
+                .filter(nodeId -> statuses.containsKey(nodeId) && canReceiveReplica(statuses.get(nodeId)))
                 .collect(Collectors.toSet());
         return Math.max(0, computeMargin(metadata, statuses, builtViews, receiverIds));
     }
@@ -102,6 +103,12 @@ final class FailureTolerance {
             }
         }
         return rangesByNodeId;
+    }
+
+    private static boolean canReceiveReplica(NodeStatus status) {
+        long bulkBytes = status.process().disk().bulkBytes();
+        return canStoreEntries(status)
+                && bulkBytes >= DiskReservations.computePlacementMarginBytes(bulkBytes, status.diskBytes());
     }
 
     private static boolean canStoreEntries(NodeStatus status) {

@@ -54,6 +54,19 @@ final class FailureToleranceTest {
     }
 
     @Test
+    void spareNodeWithoutRoomForACopyDoesNotCount() {
+        addWitnesses();
+        node.addMember(6, "127.0.0.6");
+        var disk = new NodeStatus.DiskState(1L << 30, 46 << 20, 30 << 20, DiskLevel.NORMAL, false);
+        node.statuses.put(
+                6L,
+                FakeNode.createStatus(6, List.of(), List.of())
+                        .withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null), 30 << 20));
+
+        assertThat(buildStatus().replication().toleratedFailureCount()).isEqualTo(1);
+    }
+
+    @Test
     void lossOfASiteWithTwoReplicasIsNotTolerated() {
         addWitnesses();
         List<String> sites = List.of("a", "a", "b", "c", "c");

@@ -50,6 +50,21 @@ final class RangeOverrideTest {
         assertThat(node.commands).containsExactly(new MetadataCommand.OverrideRange(1, 1, 2, false));
     }
 
+    @Test
+    void discardsTheUnknownLogOfAnOldWitnessOnlyIfForced() {
+        reportLogsWithoutAMajority(new NodeStatus.Replica(1, false, false, 0, 0, 0, 0, 0, true));
+        node.replicas = List.of(2L, 3L, 4L);
+        node.witnesses = List.of(1L, 5L);
+        var process = new NodeStatus.ProcessState("0.4.0", 0, 0, 0, NodeStatus.DiskState.UNKNOWN, 6, null);
+        node.statuses.put(1L, node.statuses.get(1L).withProcess(process, 0));
+
+        assertThatThrownBy(() -> operations.overrideRange(1, "127.0.0.2", false))
+                .hasMessageContainingAll("the witness 127.0.0.1 runs release 0.4.0", "--keep 127.0.0.2");
+        assertThat(node.commands).isEmpty();
+        operations.overrideRange(1, "127.0.0.2", true);
+        assertThat(node.commands).hasSize(1);
+    }
+
     /** Of five voters, node 1 reports {@code other}, and the log of node 2 ends at index 50 of term 2. */
     private void reportLogsWithoutAMajority(NodeStatus.Replica other) {
         node.addMember(4, "127.0.0.4");
