@@ -55,8 +55,7 @@ final class SpeculationCheck {
         long steadyIssueMicros = attempt.steadyIssueMicros() == 0 ? timestamp.micros() : attempt.steadyIssueMicros();
         // Whether the attempt lags behind another that was unanswered at its issue, and whether a foreign write may
         // follow that one.
-        boolean lagsBehindAttempt =
-                mayHaveEvictedAttempt && issueTime.isDelayed() && steadyIssueMicros <= attemptMicros;
+        boolean lagsBehindAttempt = false;
         boolean lagsBehindReplacedAttempt = false;
         for (int index = 0; index < otherWrites.size(); index++) {
             RecentWrite other = otherWrites.get(index);
@@ -78,7 +77,7 @@ final class SpeculationCheck {
         if (replacedMicros != NO_ATTEMPT
                 && (attempt.declaration() == Attempt.Declaration.BLOCKING
                         || lagsBehindReplacedAttempt
-                        || isDelayedAttempt(replacedMicros, recentWrites, issueTime, incoming))) {
+                        || isDelayedAttempt(replacedMicros, recentWrites, issueTime, steadyIssueMicros, incoming))) {
             throw RequestException.createChallenge(
                     "it may be a speculative execution of a write that another client has replaced since");
         }
@@ -86,13 +85,20 @@ final class SpeculationCheck {
 
     /**
      * Returns whether {@code incoming} was delayed, and sent before an equal write was applied at {@code attemptMicros}. A batch
-     * times out only on such evidence. Both estimates are upper bounds of the issue time, so a slow client clock does not pass for a delay.
+     * times out only on such evidence. The estimates are upper bounds of the issue time, so a slow client clock does not pass for a delay.
+     * A backward step does: it lowers {@code steadyIssueMicros} exactly as a delay that both executions share.
      */
     private static boolean isDelayedAttempt(
-            long attemptMicros, RecentWrites recentWrites, IssueTime issueTime, RecentWrite incoming) {
+            long attemptMicros,
+            RecentWrites recentWrites,
+            IssueTime issueTime,
+            long steadyIssueMicros,
+            RecentWrite incoming) {
         long maxIssueMicros =
                 Math.min(attemptMicros, incoming.proposalMicros() - OvertakeCheck.MIN_SPECULATION_AGE_MICROS);
-        return issueTime.latestMicros() <= maxIssueMicros || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
+        return issueTime.latestMicros() <= maxIssueMicros
+                || (issueTime.isDelayed() && steadyIssueMicros <= maxIssueMicros)
+                || recentWrites.wasIssuedBy(incoming, maxIssueMicros);
     }
 
     /** The offset of their client's clock cancels out, and so does a step that precedes both writes. */

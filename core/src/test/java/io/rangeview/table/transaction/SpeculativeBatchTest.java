@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SpeculativeBatchTest {
     private static final long CLIENT = 5;
@@ -95,8 +96,36 @@ final class SpeculativeBatchTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200000, 0, 0", "0, 500000, 150000"})
-    void awaitedBatchIsRepeatedAfterAStepOrWithASlowClockAndADelay(long stepMicros, long lagMicros, long delayMicros) {
+    @ValueSource(longs = {0, 300_000, -500_000})
+    void speculationWithTheDelayOfItsFirstExecutionReplacesNoWrite(long leadMicros) {
+        long issueMicros = ranges.getNowMicros();
+        ranges.advanceTime(200_000);
+        startBatch(createArrival(issueMicros + leadMicros, issueMicros), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "later");
+        ranges.deliverAll();
+        ranges.advanceTime(50_000);
+
+        issueMicros += 50_000;
+        startBatch(createArrival(issueMicros + leadMicros, issueMicros), "first");
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("later");
+    }
+
+    @Test
+    void awaitedBatchIsRepeatedWithASlowClockAndADelay() {
+        assertAwaitedBatchIsRepeated(0, 500_000, 150_000);
+    }
+
+    /** The range receives the same attempts as in {@link #speculationWithTheDelayOfItsFirstExecutionReplacesNoWrite}. */
+    @Test
+    @ExpectedFailure(message = "[result of the repeated batch]")
+    void awaitedBatchIsRepeatedAfterAStep() {
+        assertAwaitedBatchIsRepeated(200_000, 0, 0);
+    }
+
+    private void assertAwaitedBatchIsRepeated(long stepMicros, long lagMicros, long delayMicros) {
         long issueMicros = ranges.getNowMicros() - stepMicros;
         startBatch(createArrival(issueMicros - lagMicros, issueMicros), "first");
         ranges.deliverAll();
@@ -108,7 +137,7 @@ final class SpeculativeBatchTest {
         CompletableFuture<?> result = startBatch(createArrival(issueMicros - lagMicros, issueMicros), "first");
         ranges.deliverAll();
 
-        assertThat(result).isCompleted();
+        assertThat(result).as("result of the repeated batch").isCompleted();
     }
 
     @Test
