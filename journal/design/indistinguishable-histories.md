@@ -111,7 +111,7 @@ Another model then checked this section. The README lists only what holds as a l
 
 | Case | Verdict |
 | --- | --- |
-| Java's retry | Holds only if the first attempt reaches no node that can tell the majority. It does not cover `Unprepared` after a restart, where a node has received that attempt; that is [fixed](../bugs/write-order/resend-takes-new-timestamp.md) |
+| Java's retry | Holds only if the first attempt reaches no node that can tell the majority. It does not cover `Unprepared` after a restart, where a node has received that attempt; a fix for that [was reverted](../bugs/write-order/resend-takes-new-timestamp.md) |
 | A speculative execution after `TRUNCATE` | Holds only for slow clocks. For other clients, a challenge [was tried](late-attempts.md#still-open) |
 | Two late attempts | An argument of compatibility with 0.4.0, not an impossibility. The echo [was tried](late-attempts.md#still-open) |
 | An omitted field; a resend without a timestamp | Both hold: the only refusal would fail ordinary work without a fault or a race |

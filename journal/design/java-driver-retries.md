@@ -51,7 +51,7 @@ and the driver's other retries remain.
 Announcing a stopping node as removed makes drivers leave it, but one that misses the
 later event never returns.
 
-A resend after `Unprepared` comes to the same node, which now [restores its first timestamp](../bugs/write-order/resend-takes-new-timestamp.md).
+A resend after `Unprepared` comes to the same node, but [restoring its first timestamp](../bugs/write-order/resend-takes-new-timestamp.md) lost other writes.
 
 ## Only for sessions that pipeline
 
@@ -68,7 +68,7 @@ It was not kept. Threads that share rows look like a pipeline, and get right ans
 
 ## Tests
 
-`RetriedWriteOrderTest`, of which `retryAfterUnavailableStaysBeforeTheNextWrite` is expected to fail, and
+`RetriedWriteOrderTest`, of which `retryAfterUnavailableStaysBeforeTheNextWrite` and `resendAfterUnpreparedKeepsItsFirstTimestamp` are expected to fail, and
 `OvertakenWriteTest.speculativeExecutionWithANewTimestampDoesNotUndoAnotherWriter`.
 
 ## Cost

@@ -137,7 +137,7 @@ A second model's [verdicts](#a-second-models-verdicts) follow, and then the [pro
 
 - A range delete that is itself late shares a row with every write of its partition.
 - Two writes of a client have no order in a row where it overwrites the second again, if a foreign write makes the batch omit that part.
-- Without the jar, a logged batch can follow a foreign write if its [evicted overtake](../bugs/write-order/evicted-overtake-in-other-cells.md) has changed only other cells.
+- Without the jar, a write can follow a foreign write if its [evicted overtake](../bugs/write-order/evicted-overtake-in-other-cells.md) has changed only other cells.
 - A client whose clock is over 2 s ahead, and whose delay no node can see, gets too late a bound.
 
 ### A second model's verdicts

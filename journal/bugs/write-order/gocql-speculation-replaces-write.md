@@ -52,8 +52,13 @@ Concurrent equal requests may need a further challenge. The Java driver's challe
 **The client's raw timestamp was the wrong evidence,** as a further tester (clients) showed. After a step of its clock, 35 to 39 of 40 awaited batches timed out, as did all 20 delayed ones of a slow clock. A speculation still replaced the write
 from a fast clock (24 of 24) and on a new connection (40 of 40). A batch now also counts as late if it lags 50 ms more than an equal write, which no offset or earlier step changes, and was sent before that one was applied.
 Its connection's least latency gives that time (`Attempt.steadyIssueMicros`), and the raw timestamp counts only before the connection's first answer. None of 240 awaited batches then timed out, and 88 of 112 speculations were stopped.
-The other 24 were first on their connections, and from a fast clock or over 2 s late. By reading, two executions with nearly equal delays now pass unless the range has a timely write of their client, and such a write still makes a step pass for a delay.
+The other 24 were first on their connections, and from a fast clock or over 2 s late.
 
-**Tests.** `SpeculativeBatchTest`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
+**That rule let two executions with nearly equal delays pass,** as its author suspected. With delays of 200 to 600 ms that differed by 20 to 40 ms, 24 of 24 speculations replaced the later write. A batch that its connection shows as delayed now counts
+as late by `steadyIssueMicros` alone, and 0 of 21 did. A backward step gives the range the same timestamps and arrivals as that shared delay, so the timeout was chosen over the loss: 36 and 39 of 40 awaited batches time out again after a step.
+By reading, that lasts until the connection's windows have rolled over. A slow clock with a delay still has none in 40.
+On new connections, equal delays pass for a slow clock, and 23 of 23 replaced the write. By reading, so does a delay that has lasted for both windows.
+
+**Tests.** `SpeculativeBatchTest`, whose `awaitedBatchIsRepeatedAfterAStep` is expected to fail; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
 
 **Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. Two clients of 64 goroutines on one row reached 3,300 to 4,200 writes/s, against 17,100 with 0.4.0. A batch times out if it meets any challenge with a correct clock.
