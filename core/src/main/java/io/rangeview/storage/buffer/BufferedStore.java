@@ -243,7 +243,10 @@ final class BufferedStore implements Stores, AutoCloseable {
             layers.active().write(writes);
             writeCount++;
             if (writes.getByteCount() > Math.max(bufferBytes, MAX_UNAWAITED_WRITE_BYTES)) {
+                WriteBuffer oversizedBuffer = layers.active();
                 waitUntilCopied(activeBufferNumber);
+                // From here on no account covers it, so retained snapshots must not keep it until the next rotation.
+                oversizedBuffer.retire();
             }
         }
     }

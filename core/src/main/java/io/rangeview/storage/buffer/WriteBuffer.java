@@ -128,7 +128,7 @@ final class WriteBuffer {
         recycleIfUnpinned();
     }
 
-    /** Marks a released buffer as older than the store's two, so that a pin holds memory beyond their budget. */
+    /** Marks a copied buffer as oversized or older than the store's two, so that a pin holds memory beyond their budget. */
     void retire() {
         isRetired = true;
     }

@@ -124,6 +124,24 @@ final class BufferedStoreTest {
     }
 
     @Test
+    void snapshotPinsObsoleteMemoryOnceAnOversizedWriteHasReturned() {
+        WriteSet writes = new WriteSet();
+        for (byte index = 0; index < 24; index++) {
+            writes.put(Family.ROWS, new byte[] {index}, new byte[1 << 20]);
+        }
+        try (BufferedStore store = openStore(15 << 20);
+                StoreSnapshot snapshot = store.openSnapshot()) {
+            store.write(writes);
+
+            assertThat(snapshot.pinsObsoleteMemory()).isTrue();
+            assertThat(snapshot.tryRetainRanges(Map.of(Family.ROWS, List.of(new KeyRange(END_KEY, END_KEY)))))
+                    .isTrue();
+            assertThat(snapshot.pinsObsoleteMemory()).isFalse();
+            assertThat(store.get(Family.ROWS, new byte[] {0})).hasSize(1 << 20);
+        }
+    }
+
+    @Test
     void partlyCopiedBufferNeverBecomesDurable() {
         Consumer<WriteSink> failingSource = sink -> {
             for (int index = 0; index < 100; index++) {
