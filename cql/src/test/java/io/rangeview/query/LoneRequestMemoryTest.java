@@ -9,8 +9,12 @@ import io.rangeview.memory.MemoryUse;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.plan.ResultMemory;
+import io.rangeview.runtime.Clock;
 import io.rangeview.schema.Values;
+import io.rangeview.table.edit.ApplyBudget;
+import io.rangeview.table.replica.LargeEntryPermits;
 import io.rangeview.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +55,54 @@ final class LoneRequestMemoryTest {
         Runnable release = new ResultMemory(memory).createRequestAccount().admitReply(12 * MEBIBYTE);
 
         assertThat(release).as("reservation for a further large reply").isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[bytes of the read and the entry]")
+    void largeEntryThatStartsDuringALargeReadFitsTheRoot() {
+        assertThat(memory.tryReserveWithOverdraft(
+                        memory.getAccount(MemoryUse.PARTITION_READS, 0), 4 * 14 * MEBIBYTE, 0))
+                .isTrue();
+
+        long usedBytes = new LargeEntryPermits(memory.getAccount(MemoryUse.LARGE_ENTRIES)).runTask(permitAcquirer -> {
+            permitAcquirer.accept(ApplyBudget.MAX_WRITE_BYTES);
+            return memory.sumUsedBytes(MemoryUse.PARTITION_READS) + memory.sumUsedBytes(MemoryUse.LARGE_ENTRIES);
+        });
+
+        assertThat(usedBytes).as("bytes of the read and the entry").isLessThanOrEqualTo(ROOT_BYTES);
+    }
+
+    /** The scan reads the clock after each row, which lets the test sample the accounts during the decoding. */
+    @Test
+    void largeReadIsNotAdmittedWhileALargeRowIsDecoded() {
+        QueryFixture fixture = new QueryFixture("CREATE TABLE scans (id int PRIMARY KEY, a blob, b blob)");
+        for (String column : List.of("a", "b")) {
+            fixture.executeQuery(
+                    "UPDATE scans SET " + column + " = ? WHERE id = 0",
+                    QueryFixture.bindValues(new byte[6 * MEBIBYTE]));
+        }
+        List<Boolean> admissions = new ArrayList<>();
+        Clock samplingClock = new Clock() {
+            @Override
+            public long getMonotonicNanos() {
+                admissions.add(memory.allowsOverdraft(4 * 14 * MEBIBYTE, 0));
+                return fixture.getMonotonicNanos();
+            }
+
+            @Override
+            public long getWallClockMicros() {
+                return fixture.getWallClockMicros();
+            }
+        };
+        var processor = new QueryProcessor(fixture.database, List.of(), true, samplingClock, memory, Runnable::run);
+
+        fixture.waitForResult(processor.executeQuery(
+                "SELECT JSON id FROM scans WHERE a > 0x00 AND b > 0x00 ALLOW FILTERING",
+                QueryOptions.DEFAULT.withPage(10, null),
+                fixture.client));
+
+        assertThat(admissions).as("admissions of another large read").contains(false);
+        assertThat(memory.sumUsedBytes(MemoryUse.DECODED_REPLIES)).isZero();
     }
 
     private void readLargeResult() {

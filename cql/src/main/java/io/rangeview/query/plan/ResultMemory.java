@@ -79,10 +79,28 @@ public final class ResultMemory {
                 return null;
             }
         }
+        return registerReply(replyBytes);
+    }
+
+    /**
+     * As {@link #admitReply}, for a reply that its thread decodes at once, so that the thread count bounds such replies. It is never
+     * refused, and large reads of replicas wait for its release.
+     */
+    public Runnable countReply(long replyBytes) {
+        long reservedBytes = RESERVED_BYTES_PER_REPLY_BYTE * replyBytes;
+        if (reservedBytes <= MAX_MEDIUM_BYTES) {
+            return () -> {};
+        }
+        decodedReplies.addBytes(reservedBytes);
+        return registerReply(replyBytes);
+    }
+
+    /** Returns the action that releases the reservation for {@code replyBytes} in {@link #decodedReplies}. */
+    private Runnable registerReply(long replyBytes) {
         addReplyBytes(replyBytes);
         return () -> {
             addReplyBytes(-replyBytes);
-            decodedReplies.releaseBytes(reservedBytes);
+            decodedReplies.releaseBytes(RESERVED_BYTES_PER_REPLY_BYTE * replyBytes);
         };
     }
 

@@ -114,8 +114,7 @@ final class RangeScanner {
 
     /** Many results can wait for that executor or be decoded in it at once, so a large row counts as held memory. */
     private void resumeInExecutor(ReadResult result) {
-        Runnable memoryRelease =
-                source.execution().resultMemory().admitReply(Math.max(0, result.rows().length - READ_AHEAD_BYTES));
+        Runnable memoryRelease = source.execution().resultMemory().admitReply(countLargeBytes(result));
         if (memoryRelease == null) {
             completion.completeExceptionally(new QueryException(
                     QueryException.Kind.OVERLOADED, "the node has no memory left to apply functions to a large row"));
@@ -216,7 +215,7 @@ final class RangeScanner {
             continueRange(position);
             return;
         }
-        RowSink.Progress progress = sink.addResult(result);
+        RowSink.Progress progress = addToSink(result);
         byte[] resumeKey = progress.resumeKey();
         KeyRange remainingKeys = resumeKey == null
                 ? result.remainingKeys()
@@ -250,6 +249,23 @@ final class RangeScanner {
             }
             continueRange(nextPosition);
         }
+    }
+
+    /** Decoding takes several times a row's size. {@link #resumeInExecutor} reserves that for a compute-bound statement. */
+    private RowSink.Progress addToSink(ReadResult result) {
+        if (source.select().isPassThrough || source.select().isComputeBound) {
+            return sink.addResult(result);
+        }
+        Runnable memoryRelease = source.execution().resultMemory().countReply(countLargeBytes(result));
+        try {
+            return sink.addResult(result);
+        } finally {
+            memoryRelease.run();
+        }
+    }
+
+    private static int countLargeBytes(ReadResult result) {
+        return Math.max(0, result.rows().length - READ_AHEAD_BYTES);
     }
 
     private void continueRange(ScanPosition position) {
