@@ -18,8 +18,27 @@ do not ask either. They count in the sum. The rule is therefore no hard bound.
 beside an update of 10,000 rows and two writers of 1.1 MB values. That reader also made all other results of 4 to 10 MB `Overloaded`. The refusal is the lesser bug, so it is back.
 Without that reader, the four clients and those two writers stopped the node in one of two runs.
 
+**What was live.** On a machine with little free CPU time, those six clients stopped no `512m` node in four runs. With a second JSON client, a slow reader of 35 MB and a view, 208 of 216 MiB were in use
+after a full collection. Heap dumps of such loads showed two things that no account counted:
+
+- A buffer of over 30 MB that held one update. Its permit ends once RocksDB has the rows, but a scan's snapshot kept it until the next rotation, which follows the next large write.
+  `BufferedStore` now retires it at once, so the next sweep narrows or spills the snapshots that were opened on it.
+- Over 40 MB for one JSON row: the reply, its values and the text. Only statements with functions reserved that, so a replica started the next large read beside it.
+  `ResultMemory.countReply` now counts it. It refuses nothing, and large reads wait.
+
+Without the view, with a JSON row of 20 MB and a heap reduced to 160 MiB, the node exited in 2 of 3 runs before these changes and in 0 of 4 after them. The highest use after a full collection fell
+from 151-156 to 127-144 MiB. The runs had different amounts of CPU time.
+
+**Tried.** Holding the permit until the oversized buffer is recycled, without retiring it. That needs a timeout, because a reader of changes waits for the permit with an open snapshot. With 1 s, a snapshot
+outlasted it, and that node exited in 1 of 3 runs.
+
+**Still open.** An entry does not wait for running reads or for unsent results. A snapshot that opens while an oversized buffer is copied keeps that buffer until the following one is retired.
+An entry of 80 MiB, an unpaged result and an unsent one of 36 MiB each, and the write buffers of both stores add up to about the whole heap.
+
 **Rejected, without a measurement.** One overdraft for the whole node: a request that holds it for its result would wait for its own next read. Letting apply wait for reads: it blocks a worker.
 
-**Tests.** `LoneRequestMemoryTest`, `LargeCollectionReadTest`. The four clients ran for a minute, with 58 to 79 successes each.
+**Tests.** `LoneRequestMemoryTest`, with two expected failures; `LargeCollectionReadTest`; `BufferedStoreTest.snapshotPinsObsoleteMemoryOnceAnOversizedWriteHasReturned`.
+The four clients ran for a minute, with 38 to 49 successes each on a busy machine.
 
-**Cost.** Beside continuous large entries, a small node's reads of rows of over about 4 MB wait, and get `Overloaded` at their deadline.
+**Cost.** Beside continuous large entries, a small node's reads of rows of over about 4 MB wait, and get `Overloaded` at their deadline. They also wait while another large row is decoded.
+A write that exceeds both 20 MiB and the write buffer makes retained snapshots spill to the disk one rotation earlier.
