@@ -12,4 +12,7 @@
 
 **Tests.** In `RevocationTest`: `dropWaitsForTheLeaseOfANodeThatIsIsolatedAsItsRemovalCompletes` and `nodeThatLearnsOfItsRemovalReleasesItsLease`. On four processes with `max_staleness = '1h'`, a `DROP ROLE` right after `remove-node` took 0.09 s.
 
-**Cost.** A release is not stored, and a node of 0.4.0 sends none. If a member misses it, or starts within one lease after the removal, revocations wait until a lease after the removal at most. With a raised `max_staleness` they are committed, but get `WriteTimeout`.
+**A regression of that fix,** found by an independent model tester (views and access). After an ordinary removal and the restart of one member, every revocation got `WriteTimeout` for an hour under `max_staleness = '1h'`.
+Each grant of a lease now lists the released nodes, so a restarted or new member learns them (`releasedLeaseStaysKnownThroughARollingRestart`, which failed before).
+
+**Cost.** A release is not stored, and a node of 0.4.0 sends none. If a member learns of none, as after a restart of all nodes (an expected failure) or as the only metadata voter, revocations wait until a lease after the removal at most. With a raised `max_staleness` they are committed, but get `WriteTimeout`.

@@ -290,6 +290,35 @@ class RevocationTest {
     }
 
     @Test
+    void releasedLeaseStaysKnownThroughARollingRestart() {
+        dropRoleAfterRemovalAndRestarts(Duration.ofSeconds(10));
+    }
+
+    @Test
+    @ExpectedFailure(message = "is committed")
+    void releasedLeaseStaysKnownThroughARestartOfAllNodes() {
+        dropRoleAfterRemovalAndRestarts(Duration.ZERO);
+    }
+
+    private static void dropRoleAfterRemovalAndRestarts(Duration restartInterval) {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        setMaxStaleness(cluster, Duration.ofDays(1));
+        removeNodes(cluster, List.of(3));
+        cluster.waitForResult(cluster.getNode(3).getService().getRemoval());
+        cluster.getSimulator().runFor(Duration.ofMillis(50));
+        cluster.killNode(3);
+        for (int index = 0; index < 3; index++) {
+            cluster.restartNode(index);
+            cluster.getSimulator().runFor(restartInterval);
+        }
+        cluster.getSimulator().runFor(Duration.ofSeconds(10));
+
+        dropRole(cluster, 0);
+
+        assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
+    }
+
+    @Test
     void dropIgnoresTheLeaseOfANodeWhoseAddressWasReused() {
         SimulatedCluster cluster = createClusterWithRole(4);
         setMaxStaleness(cluster, Duration.ofDays(1));

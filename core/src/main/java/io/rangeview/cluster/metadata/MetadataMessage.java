@@ -61,12 +61,14 @@ sealed interface MetadataMessage extends ProtobufMessage {
      * Answers a {@link LeaseRequest}. The granted duration counts from its {@code requestNanos}.
      *
      * @param update null if the request had the same {@code rolesHash}
+     * @param releasedNodeIds the removed nodes that have released their leases, which a restarted node no longer knows
      */
     record LeaseGrant(
             long durationNanos,
             long version,
             long rolesHash,
-            @Nullable RoleUpdate update) implements ProtobufMessage {}
+            @Nullable RoleUpdate update,
+            List<Long> releasedNodeIds) implements ProtobufMessage {}
 
     /** All roles of the metadata version of a {@link LeaseGrant}. */
     record RoleUpdate(List<Role> roles) implements ProtobufMessage {}

@@ -19,11 +19,11 @@ import io.rangeview.transport.rpc.RpcChannel;
 import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -73,7 +73,7 @@ final class RoleLease {
     private final Map<Long, IssuedGrant> grantsByNodeId = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private final Map<Long, Long> contactNanosByNodeId = new HashMap<>();
-    private final Set<Long> releasedNodeIds = new HashSet<>();
+    private final Set<Long> releasedNodeIds = new TreeSet<>();
     private ClusterMetadata metadata;
     private @Nullable Membership membership;
     private long durationNanos;
@@ -212,7 +212,10 @@ final class RoleLease {
         long grantedNanos = !isRemoved && canReachMajority() ? Math.min(request.durationNanos(), durationNanos) : 0;
         State current = state;
         RoleUpdate update = request.rolesHash() == current.rolesHash() ? null : new RoleUpdate(current.roles());
-        channel.sendResponse(caller, new LeaseGrant(grantedNanos, current.version(), current.rolesHash(), update));
+        channel.sendResponse(
+                caller,
+                new LeaseGrant(
+                        grantedNanos, current.version(), current.rolesHash(), update, List.copyOf(releasedNodeIds)));
     }
 
     private void requestLease(long peerId) {
@@ -229,6 +232,7 @@ final class RoleLease {
     }
 
     private void handleGrant(long requestNanos, LeaseGrant grant) {
+        releasedNodeIds.addAll(grant.releasedNodeIds());
         if (grant.update() != null) {
             adoptRoles(grant.version(), grant.update().roles());
         }
