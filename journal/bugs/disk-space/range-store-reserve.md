@@ -11,3 +11,5 @@
 **Test.** `RangeExtractionTest.reservesTheSpaceToCompactADedicatedStore`.
 
 **Cost.** A node with range stores refuses writes earlier, by at most the size of its largest store's table files. A disk that 0.4.0 has filled may need that much space added once.
+
+An independent model tester (storage) upgraded one node of a 0.4.0 cluster whose disks were 83% full, and all inserts then got `Overloaded`. Deleting half of the rows did not end that within 40 s, on busy cores (one run). The upgrade steps now name the larger reserve.
