@@ -11,6 +11,7 @@ import io.rangeview.coordinator.read.BucketReader;
 import io.rangeview.coordinator.read.ReferenceMemory;
 import io.rangeview.coordinator.read.ReferenceResolver;
 import io.rangeview.coordinator.trace.TraceRecorder;
+import io.rangeview.flow.MemoryQueue;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.CutKeys;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ final class ReadRouter {
     private final EventLoop loop;
     private final BucketMemory bucketMemory;
     private final ReferenceMemory referenceMemory;
+    private final MemoryQueue keyChangeMemory;
 
     ReadRouter(
             MetadataService metadataService,
@@ -66,6 +69,7 @@ final class ReadRouter {
         this.clock = firstShard.runtime().clusterClock();
         this.loop = firstShard.runtime().loop();
         this.bucketMemory = new BucketMemory(memory, loop);
+        this.keyChangeMemory = new MemoryQueue(memory.getAccount(MemoryUse.KEY_CHANGE_LISTS));
         this.referenceMemory = new ReferenceMemory(
                 memory.getAccount(MemoryUse.REFERENCED_VALUES), memory.getAccount(MemoryUse.WAITING_VIEW_ROWS));
     }
@@ -99,6 +103,17 @@ final class ReadRouter {
         Table view = metadataService.getMetadata().schema().findTable(request.tableId());
         return new SealedCut(
                 this, layout, view == null ? null : ViewBuckets.findBuckets(view), request, cut, false, null);
+    }
+
+    /** Runs {@code task} while {@code byteCount} bytes of {@link MemoryUse#KEY_CHANGE_LISTS} are reserved, or fails as overloaded. */
+    <T> CompletableFuture<T> runWithKeyChangeMemory(long byteCount, Supplier<CompletableFuture<T>> task) {
+        CompletableFuture<Void> grant = keyChangeMemory.reserveBytes(
+                byteCount,
+                loop,
+                () -> new RequestException(
+                        RequestException.Kind.OVERLOADED,
+                        "The coordinator has no " + byteCount + " bytes free for the key changes of a view"));
+        return keyChangeMemory.runTask(grant.thenRunAsync(() -> {}, TraceRecorder.bindExecutor(loop)), byteCount, task);
     }
 
     /** The cluster time decides which values have expired. */

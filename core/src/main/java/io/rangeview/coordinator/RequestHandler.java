@@ -104,7 +104,9 @@ final class RequestHandler {
                                 range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
             case RangeRequest.CutPaging paging
             when paging.operation() == CutOperation.LIST_CHANGES ->
-                admitRead(callback, done -> viewReader.listKeyChanges(paging.read(), paging.sinceMicros(), done));
+                admitRead(
+                        callback,
+                        done -> viewReader.listKeyChanges(paging.read(), paging.sinceMicros(), deadlineNanos, done));
             case RangeRequest.CutPaging paging ->
                 callback.accept(viewReader.applyCutOperation(paging.read(), paging.operation(), paging.sinceMicros()));
             case RangeRequest.SnapshotRelease release -> {

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,14 @@ record SealedCut(
         boolean hasAllRanges,
         @Nullable Throwable sealFailure)
         implements ViewCut {
+
+    /** The key changes that all snapshots together may return without a reservation. */
+    private static final int UNRESERVED_CHANGE_BYTES = 32 << 10;
+
+    private static final int MAX_CHANGE_BYTES_PER_SNAPSHOT = 2 << 20;
+
+    /** The reply, the decoded changes, and the sets of their row IDs. */
+    private static final int PEAK_BYTES_PER_CHANGE_BYTE = 4;
 
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest read) {
@@ -56,30 +66,51 @@ record SealedCut(
 
     @Override
     public RetainedCut retainSnapshots() {
-        var _ = runOnAllSnapshots(CutOperation.RETAIN, 0);
+        var _ = runOnAllSnapshots(request, CutOperation.RETAIN, 0);
         return snapshots;
     }
 
     @Override
     public CompletableFuture<Void> resumeSnapshots() {
-        return runOnAllSnapshots(CutOperation.RESUME, 0).thenAccept(_ -> {});
+        return runOnAllSnapshots(request, CutOperation.RESUME, 0).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut) {
-        return queryHistory(CutOperation.CHECK_DELETES, earlierCut, Long.MAX_VALUE)
+        return queryHistory(
+                        earlierCut,
+                        Long.MAX_VALUE,
+                        sinceMicros -> runOnAllSnapshots(request, CutOperation.CHECK_DELETES, sinceMicros))
                 .thenApply(Optional::isPresent);
     }
 
     @Override
-    public CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(RetainedCut earlierCut, long originMicros) {
-        return queryHistory(CutOperation.LIST_CHANGES, earlierCut, originMicros)
-                .thenApply(results -> results.map(this::decodeChanges));
+    public <T> CompletableFuture<Optional<T>> evaluateKeyChanges(
+            RetainedCut earlierCut, long originMicros, Function<List<ViewKeyChange>, T> evaluator) {
+        int snapshotCount = snapshots.members().size();
+        long peakBytes = (long) snapshotCount * MAX_CHANGE_BYTES_PER_SNAPSHOT * PEAK_BYTES_PER_CHANGE_BYTE;
+        return queryHistory(
+                earlierCut,
+                originMicros,
+                sinceMicros -> listChanges(sinceMicros, UNRESERVED_CHANGE_BYTES / snapshotCount)
+                        .thenApply(evaluator)
+                        .exceptionallyCompose(failure -> failure.getCause() instanceof RequestException cause
+                                        && cause.getKind() == RequestException.Kind.EXPIRED_PAGE
+                                ? router.runWithKeyChangeMemory(
+                                        peakBytes,
+                                        () -> listChanges(sinceMicros, MAX_CHANGE_BYTES_PER_SNAPSHOT)
+                                                .thenApply(evaluator))
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     @Override
     public void close() {
         router.releaseSnapshots(snapshots.listIds());
+    }
+
+    private CompletableFuture<List<ViewKeyChange>> listChanges(long sinceMicros, int maxResultBytes) {
+        return runOnAllSnapshots(request.withMaxResultBytes(maxResultBytes), CutOperation.LIST_CHANGES, sinceMicros)
+                .thenApply(this::decodeChanges);
     }
 
     private List<ViewKeyChange> decodeChanges(List<ReadResult> results) {
@@ -98,9 +129,9 @@ record SealedCut(
         return changes;
     }
 
-    /** The result has the rows that the snapshots' nodes return. It is empty unless they know all changes of the selected keys. */
-    private CompletableFuture<Optional<List<ReadResult>>> queryHistory(
-            CutOperation operation, RetainedCut earlierCut, long originMicros) {
+    /** Passes the start time to {@code query}. The result is empty unless the snapshots' nodes know all changes of the selected keys. */
+    private <T> CompletableFuture<Optional<T>> queryHistory(
+            RetainedCut earlierCut, long originMicros, LongFunction<CompletableFuture<T>> query) {
         boolean hasOneClock = Stream.concat(earlierCut.listIds().stream(), snapshots.listIds().stream())
                         .map(SnapshotId::nodeId)
                         .distinct()
@@ -114,14 +145,15 @@ record SealedCut(
         }
         long sinceMicros = Math.min(
                 earlierCut.getProvenMicros() - marginMicros, originMicros - ClusterClock.MAX_DIFFERENCE_MICROS);
-        return runOnAllSnapshots(operation, sinceMicros)
+        return query.apply(sinceMicros)
                 .handle((results, failure) -> failure == null ? Optional.of(results) : Optional.empty());
     }
 
-    private CompletableFuture<List<ReadResult>> runOnAllSnapshots(CutOperation operation, long sinceMicros) {
+    private CompletableFuture<List<ReadResult>> runOnAllSnapshots(
+            ReadRequest template, CutOperation operation, long sinceMicros) {
         List<CompletableFuture<@Nullable ReadResult>> results = new ArrayList<>();
         for (SnapshotId id : snapshots.listIds()) {
-            ReadRequest read = request.withSnapshots(SnapshotRetention.CUT, List.of(id));
+            ReadRequest read = template.withSnapshots(SnapshotRetention.CUT, List.of(id));
             results.add(router.startRead(id.viewRange(), new RangeRequest.CutPaging(read, operation, sinceMicros)));
         }
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))

@@ -7,6 +7,7 @@ import io.rangeview.request.ViewKeyChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Snapshots of some keys of a view, on any number of nodes, that all reflect the same log index of each base range (invariant I20). So a base row
@@ -26,10 +27,11 @@ public interface ViewCut {
     CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut);
 
     /**
-     * Returns, with plain keys and in any order, at least the changes of the cut's partitions since {@code earlierCut} and since the cluster time
-     * {@code originMicros}. The result is empty if a replica lacks that history.
+     * Passes to {@code evaluator}, with plain keys and in any order, at least the changes of the cut's partitions since {@code earlierCut} and since the cluster time
+     * {@code originMicros}. The result is empty if a replica lacks that history, or the node has no memory for it in time. The list is counted only until {@code evaluator} returns.
      */
-    CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(RetainedCut earlierCut, long originMicros);
+    <T> CompletableFuture<Optional<T>> evaluateKeyChanges(
+            RetainedCut earlierCut, long originMicros, Function<List<ViewKeyChange>, T> evaluator);
 
     /** Releases the snapshots, without waiting. */
     void close();

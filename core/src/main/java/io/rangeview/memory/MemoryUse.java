@@ -48,6 +48,8 @@ public enum MemoryUse {
     REMOTE_REPLIES(Group.READS, Scope.NODE, Reaction.WAIT, 0, 45),
     /** The live rows that bring the snapshots of a cut to its cursors. */
     CUT_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 30),
+    /** Long lists of a view's key changes, from the request for them until a page has evaluated them. */
+    KEY_CHANGE_LISTS(Group.READS, Scope.NODE, Reaction.WAIT, 0, 15),
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
     /** Large rows while functions are applied to them. */
     DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),

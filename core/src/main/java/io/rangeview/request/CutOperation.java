@@ -8,6 +8,6 @@ public enum CutOperation {
     RESUME,
     /** Fails with {@code EXPIRED_PAGE} if a key of the snapshot's partitions may have been deleted since the request's time. */
     CHECK_DELETES,
-    /** Returns as its rows the {@link ViewKeyChange}s of the snapshot's partitions since that time, or fails with {@code EXPIRED_PAGE}. */
+    /** Returns as its rows the {@link ViewKeyChange}s of the snapshot's partitions since that time, within {@code maxResultBytes}, or fails with {@code EXPIRED_PAGE}. */
     LIST_CHANGES
 }

@@ -358,11 +358,12 @@ final class InMemoryDatabase implements Database {
         }
 
         @Override
-        public CompletableFuture<Optional<List<ViewKeyChange>>> listKeyChanges(
-                RetainedCut earlierCut, long originMicros) {
+        public <T> CompletableFuture<Optional<T>> evaluateKeyChanges(
+                RetainedCut earlierCut, long originMicros, Function<List<ViewKeyChange>, T> evaluator) {
             return CompletableFuture.completedFuture(Optional.of(Math.min(originMicros, earlierCut.getProvenMicros()))
                     .filter(_ -> hasKeyHistory)
-                    .map(range::listKeyChanges));
+                    .map(range::listKeyChanges)
+                    .map(evaluator));
         }
 
         @Override

@@ -49,6 +49,7 @@ public final class ViewReader {
     private final ShardRuntime runtime;
     private final Supplier<ClusterMetadata> shardMetadata;
     private final ViewGate gate;
+    private final ReadThrottle readThrottle;
     private final RetainedSnapshots retainedSnapshots;
     private final ViewSnapshotReader snapshotReader;
     private final GatedRead.Environment environment;
@@ -79,6 +80,7 @@ public final class ViewReader {
         this.runtime = runtime;
         this.shardMetadata = shardMetadata;
         this.gate = gate;
+        this.readThrottle = readThrottle;
         this.retainedSnapshots = new RetainedSnapshots(runtime, gate.getReclaimableSnapshots());
         this.snapshotReader = new ViewSnapshotReader(
                 runtime, metadataService, readThrottle, store, gate, control, retainedSnapshots, cutMemory);
@@ -188,20 +190,26 @@ public final class ViewReader {
     }
 
     /** Answers {@link CutOperation#LIST_CHANGES}. */
-    public void listKeyChanges(ReadRequest request, long sinceMicros, Consumer<Reply> callback) {
+    public void listKeyChanges(ReadRequest request, long sinceMicros, long deadlineNanos, Consumer<Reply> callback) {
         ViewSnapshot snapshot =
                 retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
         RangeLayout layout = shardMetadata.get().getLayout();
+        ReadThrottle.Read read = readThrottle.createRead(request, deadlineNanos, callback);
         Supplier<Reply> task = () -> {
             byte[] changes = snapshot == null
                     ? null
                     : gate.getMoveHistory()
-                            .encodeKeyChanges(snapshot.getKeyRanges(), layout, sinceMicros, runtime.clusterClock());
+                            .encodeKeyChanges(
+                                    snapshot.getKeyRanges(),
+                                    layout,
+                                    sinceMicros,
+                                    runtime.clusterClock(),
+                                    request.maxResultBytes());
             return changes == null
                     ? new Reply.Failure(RequestException.createExpiredPage())
-                    : new Reply.Success(new ReadResult(0, changes, null, List.of()));
+                    : new Reply.Success(read.countResult(new ReadResult(0, changes, null, List.of())));
         };
-        runtime.foregroundWorkers().submit(task, callback);
+        read.submit(task, callback);
     }
 
     /** Returns whether the snapshot is retained. The cuts of unfinished reads must leave memory for new ones. */

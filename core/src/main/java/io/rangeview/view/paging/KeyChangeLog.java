@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeyChangeLog {
     private static final int MAX_BYTES = 8 << 20;
     private static final int CHUNK_BYTES = 64 << 10;
-    private static final int MAX_RESULT_BYTES = 2 << 20;
 
     /** The full chunks, oldest first. */
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
@@ -40,8 +39,8 @@ public final class KeyChangeLog {
         }
     }
 
-    /** Returns the encoded changes of {@code keys} from {@code sinceMicros} on, or null if some are evicted or they exceed the result limit. */
-    public byte @Nullable [] encodeChanges(CutKeys keys, long sinceMicros) {
+    /** Returns the encoded changes of {@code keys} from {@code sinceMicros} on, or null if some are evicted or they exceed {@code maxResultBytes}. */
+    public byte @Nullable [] encodeChanges(CutKeys keys, long sinceMicros, int maxResultBytes) {
         List<Chunk> recentChunks = listChunks(sinceMicros);
         if (recentChunks == null) {
             return null;
@@ -56,7 +55,7 @@ public final class KeyChangeLog {
                     change.writeTo(result);
                 }
             }
-            if (result.getLength() > MAX_RESULT_BYTES) {
+            if (result.getLength() > maxResultBytes) {
                 return null;
             }
         }

@@ -183,7 +183,11 @@ public final class MoveHistory {
 
     /** As {@link KeyChangeLog#encodeChanges}, for {@code keyRanges} that are each within one view range. It also returns null after a gap in the live frames. */
     public byte @Nullable [] encodeKeyChanges(
-            List<KeyRange> keyRanges, RangeLayout layout, long sinceClusterMicros, ClusterClock clock) {
+            List<KeyRange> keyRanges,
+            RangeLayout layout,
+            long sinceClusterMicros,
+            ClusterClock clock,
+            int maxResultBytes) {
         long sinceMicros = Long.MAX_VALUE;
         for (KeyRange keys : keyRanges) {
             int viewRange = layout.getRange(RowKeys.getToken(keys.start()));
@@ -193,7 +197,7 @@ public final class MoveHistory {
             }
             sinceMicros = Math.min(sinceMicros, recordedMicros.getAsLong());
         }
-        return keyChangeLog.encodeChanges(new CutKeys(keyRanges), sinceMicros);
+        return keyChangeLog.encodeChanges(new CutKeys(keyRanges), sinceMicros, maxResultBytes);
     }
 
     public KeyChangeLog getKeyChangeLog() {

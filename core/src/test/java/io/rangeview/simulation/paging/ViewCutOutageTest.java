@@ -177,7 +177,7 @@ final class ViewCutOutageTest {
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained)))
                 .as("proof of a partial cut")
                 .isFalse();
-        assertThat(cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE)))
+        assertThat(cluster.waitFor(openCut().evaluateKeyChanges(retained, Long.MAX_VALUE, List::copyOf)))
                 .isEmpty();
     }
 

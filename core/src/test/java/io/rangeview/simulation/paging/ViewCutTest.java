@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.coordinator.ViewCut;
+import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.node.Node;
 import io.rangeview.request.ReadResult;
@@ -23,7 +24,9 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.read.ReferencingResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -176,7 +179,7 @@ final class ViewCutTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isFalse();
-        assertThat(cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE)))
+        assertThat(cluster.waitFor(openCut().evaluateKeyChanges(retained, Long.MAX_VALUE, List::copyOf)))
                 .isEmpty();
     }
 
@@ -189,7 +192,8 @@ final class ViewCutTest {
         writeRow(0, 1);
         cluster.runFor(Duration.ofMinutes(2));
 
-        List<ViewKeyChange> changes = cluster.waitFor(openCut().listKeyChanges(retained, Long.MAX_VALUE))
+        List<ViewKeyChange> changes = cluster.waitFor(
+                        openCut().evaluateKeyChanges(retained, Long.MAX_VALUE, List::copyOf))
                 .orElseThrow();
 
         assertThat(changes).extracting(ViewKeyChange::isDelete).containsOnly(true, false);
@@ -199,6 +203,36 @@ final class ViewCutTest {
                 .allMatch(change -> KeyRange.ofPrefix(RowKeys.encodeRowKey(
                                 view, List.of(Values.encodeInt(change.isDelete() ? 0 : 1)), List.of()))
                         .contains(change.key()));
+    }
+
+    @Test
+    void concurrentPagesWaitForTheMemoryOfLongChangeLists() {
+        int insertCount = 1500;
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        IntStream.range(0, insertCount).forEach(index -> writeRow(ROW_COUNT + index, 0));
+        cluster.runFor(Duration.ofSeconds(10));
+        ViewCut cut = openCut();
+        MemoryAccount account = cluster.waitFor(cluster.call(
+                cluster.getMachine(0),
+                node -> CompletableFuture.completedFuture(
+                        node.getDatabase().getMemoryAccounts().getAccount(MemoryUse.KEY_CHANGE_LISTS))));
+        List<Long> reservedBytes = new ArrayList<>();
+
+        List<CompletableFuture<Optional<Integer>>> changeCounts = IntStream.range(0, 40)
+                .mapToObj(_ -> cut.evaluateKeyChanges(retained, Long.MAX_VALUE, changes -> {
+                    reservedBytes.add(account.getUsedBytes());
+                    return changes.size();
+                }))
+                .toList();
+
+        assertThat(changeCounts)
+                .allSatisfy(count -> assertThat(cluster.waitFor(count)).contains(insertCount));
+        long bytesPerList = reservedBytes.getLast();
+        assertThat(reservedBytes)
+                .allSatisfy(bytes -> assertThat(bytes).isBetween(1L, Math.max(bytesPerList, account.getMaxBytes())));
+        assertThat(account.getUsedBytes()).isZero();
     }
 
     private void writeRow(int id, int driver) {

@@ -23,7 +23,8 @@ final class KeyChangeLogTest {
         addDelete(KEYS.end(), 10);
         addDelete(KEYS.start(), 10);
 
-        assertThat(log.encodeChanges(CUT_KEYS, 10)).isEqualTo(new ViewKeyChange(KEYS.start(), 1, true).toBytes());
+        assertThat(log.encodeChanges(CUT_KEYS, 10, Integer.MAX_VALUE))
+                .isEqualTo(new ViewKeyChange(KEYS.start(), 1, true).toBytes());
     }
 
     @Test
@@ -33,8 +34,8 @@ final class KeyChangeLogTest {
             addDelete(Arrays.copyOf(KEYS.end(), 50_000), 20 + index);
         }
 
-        assertThat(log.encodeChanges(CUT_KEYS, 10)).isNull();
-        assertThat(log.encodeChanges(CUT_KEYS, 200)).isEmpty();
+        assertThat(log.encodeChanges(CUT_KEYS, 10, Integer.MAX_VALUE)).isNull();
+        assertThat(log.encodeChanges(CUT_KEYS, 200, Integer.MAX_VALUE)).isEmpty();
     }
 
     private void addDelete(byte[] key, long timeMicros) {

@@ -12,14 +12,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** Proves from the replicas' history, without reading rows, that no row has crossed the page boundary between the cursor's cut and a new one. */
 final class KeyChangeCheck {
+    /** Bounds the memory that a page holds between two lists of changes. */
+    private static final int MAX_HELD_INSERT_COUNT = 4096;
+
     private final CutCursor cursor;
     private final ViewCut newCut;
     private final NavigableMap<byte[], KeyRange> earlierRangesByStart;
     private final NavigableMap<byte[], KeyRange> laterRangesByStart;
+
+    /**
+     * What the changes since the cursor's cut show.
+     *
+     * @param removedRows those of the new cut, or null if a row has crossed
+     * @param laterInserts the rows that have entered the later keys, or null if they exceed {@link #MAX_HELD_INSERT_COUNT}
+     */
+    private record ChangeSummary(
+            @Nullable RemovedRows removedRows, @Nullable Set<Long> laterInserts) {}
 
     KeyChangeCheck(List<KeyRange> ranges, ScanPosition boundary, CutCursor cursor, ViewCut newCut) {
         this.cursor = cursor;
@@ -30,20 +43,18 @@ final class KeyChangeCheck {
 
     /** The result has the removed rows of the new cut. It is empty if a row may have crossed. */
     CompletableFuture<Optional<RemovedRows>> checkChanges() {
-        RemovedRows removedRows = cursor.removedRows();
-        return newCut.listKeyChanges(cursor.cut(), Long.MAX_VALUE).thenCompose(changes -> {
-            if (changes.isPresent()) {
-                return checkChanges(changes.get());
-            }
-            // The time of a partition's last delete outlasts its changes.
-            return removedRows.equals(RemovedRows.NONE)
-                    ? newCut.hasAllKeysOf(cursor.cut())
-                            .thenApply(hasAllKeys -> Optional.of(removedRows).filter(_ -> hasAllKeys))
-                    : CompletableFuture.completedFuture(Optional.empty());
-        });
+        // The time of a partition's last delete needs no list, and outlasts its changes.
+        CompletableFuture<Boolean> hasAllKeys = cursor.removedRows().equals(RemovedRows.NONE)
+                ? newCut.hasAllKeysOf(cursor.cut())
+                : CompletableFuture.completedFuture(false);
+        return hasAllKeys.thenCompose(isProven -> isProven
+                ? CompletableFuture.completedFuture(Optional.of(RemovedRows.NONE))
+                : newCut.evaluateKeyChanges(cursor.cut(), Long.MAX_VALUE, this::summarizeChanges)
+                        .thenCompose(summary -> summary.map(this::checkUnlistedRows)
+                                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))));
     }
 
-    private CompletableFuture<Optional<RemovedRows>> checkChanges(List<ViewKeyChange> changes) {
+    private ChangeSummary summarizeChanges(List<ViewKeyChange> changes) {
         RemovedRows removedRows = cursor.removedRows();
         Set<Long> earlierDeletes = selectRowIds(changes, earlierRangesByStart, true);
         Set<Long> laterInserts = selectRowIds(changes, laterRangesByStart, false);
@@ -52,30 +63,40 @@ final class KeyChangeCheck {
                 || !Collections.disjoint(
                         selectRowIds(changes, earlierRangesByStart, false),
                         selectRowIds(changes, laterRangesByStart, true));
-        Optional<RemovedRows> result = hasCrossing
-                ? Optional.empty()
-                : Optional.of(removedRows.addRows(earlierDeletes, cursor.cut().getProvenMicros()));
-        if (hasCrossing || laterInserts.isEmpty() || removedRows.isComplete()) {
+        return new ChangeSummary(
+                hasCrossing
+                        ? null
+                        : removedRows.addRows(earlierDeletes, cursor.cut().getProvenMicros()),
+                laterInserts.size() > MAX_HELD_INSERT_COUNT ? null : laterInserts);
+    }
+
+    /** Requires that none of the removed rows that the cursor does not list has entered the later keys. */
+    private CompletableFuture<Optional<RemovedRows>> checkUnlistedRows(ChangeSummary summary) {
+        Optional<RemovedRows> result = Optional.ofNullable(summary.removedRows());
+        Set<Long> laterInserts = summary.laterInserts();
+        if (result.isEmpty() || cursor.removedRows().isComplete() || (laterInserts != null && laterInserts.isEmpty())) {
             return CompletableFuture.completedFuture(result);
         }
-        return newCut.listKeyChanges(cursor.cut(), removedRows.unlistedSinceMicros())
-                .thenApply(allChanges -> allChanges
-                        .filter(all ->
-                                Collections.disjoint(laterInserts, selectRowIds(all, earlierRangesByStart, true)))
-                        .flatMap(_ -> result));
+        return newCut.evaluateKeyChanges(
+                        cursor.cut(),
+                        cursor.removedRows().unlistedSinceMicros(),
+                        changes -> Collections.disjoint(
+                                laterInserts == null ? selectRowIds(changes, laterRangesByStart, false) : laterInserts,
+                                selectRowIds(changes, earlierRangesByStart, true)))
+                .thenApply(isDisjoint -> result.filter(_ -> isDisjoint.orElse(false)));
     }
 
     private static Set<Long> selectRowIds(
             List<ViewKeyChange> changes, NavigableMap<byte[], KeyRange> rangesByStart, boolean isDelete) {
-        return changes.stream()
-                .filter(change -> {
-                    Map.Entry<byte[], KeyRange> range = rangesByStart.floorEntry(change.key());
-                    return change.isDelete() == isDelete
-                            && range != null
-                            && range.getValue().contains(change.key());
-                })
-                .map(ViewKeyChange::rowId)
-                .collect(Collectors.toSet());
+        LongHashSet rowIds = new LongHashSet();
+        for (ViewKeyChange change : changes) {
+            Map.Entry<byte[], KeyRange> range =
+                    change.isDelete() == isDelete ? rangesByStart.floorEntry(change.key()) : null;
+            if (range != null && range.getValue().contains(change.key())) {
+                rowIds.add(change.rowId());
+            }
+        }
+        return rowIds;
     }
 
     private static NavigableMap<byte[], KeyRange> indexRanges(List<KeyRange> ranges) {
