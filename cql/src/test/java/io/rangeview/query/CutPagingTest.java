@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,14 +137,7 @@ final class CutPagingTest {
     @ParameterizedTest(name = "a processed row returns: {0}")
     @ValueSource(booleans = {false, true})
     void workerRemovesMoreRowsThanAPagingStateLists(boolean hasReturn) {
-        fixture.database.maxRowsPerRead = Integer.MAX_VALUE;
-        IntStream.range(-2100, 0).forEach(id -> moveRow(id, 1));
-        startHistory();
-        readPage(2100);
-        ids.forEach(id -> moveRow((int) id, 3));
-        expireCut(false);
-        ids.clear();
-        readPage(1);
+        removeMoreRowsThanAPagingStateLists();
         moveRow(hasReturn ? -1 : 9, 2);
         expireCut(false);
 
@@ -181,6 +175,56 @@ final class CutPagingTest {
 
         assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
         assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @Test
+    void workerContinuesWithoutHistoryIfNoRowHasEnteredTheLaterKeys() {
+        removeMoreRowsThanAPagingStateLists();
+        fixture.database.hasKeyHistory = false;
+        moveRow(1, 3);
+        moveRow(8, 3);
+        expireCut(false);
+
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7);
+    }
+
+    @ParameterizedTest(name = "row {0} to depot {1}, lost snapshots: {2}")
+    @CsvSource({"-1, 2, false", "-1, 2, true", "1, 2, false", "0, 1, false"})
+    void comparisonShowsACrossingAfterUnlistedRemovals(int id, int depot, boolean losesSnapshots) {
+        moveRow(0, 2);
+        removeMoreRowsThanAPagingStateLists();
+        fixture.database.hasKeyHistory = false;
+        moveRow(id, depot);
+        expireCut(losesSnapshots);
+
+        assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+    }
+
+    @Test
+    @ExpectedFailure(message = "start again from the first page")
+    void workerContinuesWithoutHistoryAfterAnInsert() {
+        removeMoreRowsThanAPagingStateLists();
+        fixture.database.hasKeyHistory = false;
+        moveRow(9, 2);
+        expireCut(false);
+
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    /** Ends with a page that has only row 1. */
+    private void removeMoreRowsThanAPagingStateLists() {
+        fixture.database.maxRowsPerRead = Integer.MAX_VALUE;
+        IntStream.range(-2100, 0).forEach(id -> moveRow(id, 1));
+        startHistory();
+        readPage(2100);
+        ids.forEach(id -> moveRow((int) id, 3));
+        expireCut(false);
+        ids.clear();
+        readPage(1);
     }
 
     private void startHistory() {

@@ -18,10 +18,11 @@ import org.agrona.collections.LongHashSet;
  *   <li>The previous cut is still retained. The rows that have entered the earlier keys were not among its later ones.
  * </ol>
  *
- * The rows that have left the earlier keys, in this or a former change of the cut, must not be among the later ones of the new cut.
+ * The rows that have left the earlier keys, in this or a former change of the cut, must not be among the later ones of the new cut. If the cursor
+ * does not list them all, the last two proofs require that no row has entered the later keys.
  */
 final class CutComparison {
-    /** Bounds the memory of the third proof. */
+    /** Bounds the memory of the third proof, and of the search for rows that have entered the later keys. */
     static final int MAX_EARLIER_ROW_COUNT = 250_000;
 
     /** Bounds the duration of each search among the later keys. */
@@ -71,9 +72,10 @@ final class CutComparison {
     }
 
     private CompletableFuture<Result> compareRows() {
-        requireProof(cursor.removedRows().isComplete());
         return compareEarlierRows()
-                .thenCompose(_ -> checkLaterRows(newCut, departedRowHashes))
+                .thenCompose(_ -> cursor.removedRows().isComplete()
+                        ? checkLaterRows(newCut, departedRowHashes)
+                        : checkNoLaterArrivals())
                 .thenApply(_ -> new Result(
                         rowDigest,
                         cursor.removedRows()
@@ -97,8 +99,27 @@ final class CutComparison {
     private CompletableFuture<Void> compareWithPreviousCut() {
         return visitEarlierRows(previousCut, this::addPreviousRow)
                 .thenCompose(_ -> checkLaterRows(previousCut, arrivedRowHashes))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        CutPager.isCutUnusable(failure) ? RequestException.createExpiredPage() : failure));
+                .exceptionallyCompose(CutComparison::mapPreviousCutFailure);
+    }
+
+    /** Requires that each later row of the new cut is one of the previous cut, whose later rows include no removed one. */
+    private CompletableFuture<Void> checkNoLaterArrivals() {
+        LongHashSet rowHashes = new LongHashSet();
+        return digester.visitRowHashes(newCut, laterRanges, MAX_EARLIER_ROW_COUNT, _ -> {})
+                .thenCompose(rowCount -> {
+                    requireProof(rowCount <= MAX_EARLIER_ROW_COUNT);
+                    memory.addFilterBytes(rowCount * BYTES_PER_HASH);
+                    return digester.visitRowHashes(newCut, laterRanges, Long.MAX_VALUE, rowHashes::add);
+                })
+                .thenCompose(
+                        _ -> digester.visitRowHashes(previousCut, laterRanges, MAX_LATER_ROW_COUNT, rowHashes::remove)
+                                .exceptionallyCompose(CutComparison::mapPreviousCutFailure))
+                .thenAccept(_ -> requireProof(rowHashes.isEmpty()));
+    }
+
+    private static <T> CompletableFuture<T> mapPreviousCutFailure(Throwable failure) {
+        return CompletableFuture.failedFuture(
+                CutPager.isCutUnusable(failure) ? RequestException.createExpiredPage() : failure);
     }
 
     private CompletableFuture<Long> visitEarlierRows(ViewCut cut, LongConsumer visitor) {
