@@ -23,6 +23,7 @@ import io.rangeview.simulation.cluster.StoredRows;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.read.ReferencingResult;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,6 +164,29 @@ final class ViewCutTest {
         writeRow(0, 1);
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[proof soon after the loss of a snapshot]")
+    void provesThatNoRowHasMovedSoonAfterTheLossOfASnapshot() {
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        writeRow(ROW_COUNT, 1);
+        cluster.getMachines().stream()
+                .skip(1)
+                .filter(machine -> retained.listIds().stream()
+                        .anyMatch(id -> id.nodeId() == machine.getProcess().getNodeId()))
+                .findFirst()
+                .orElseThrow()
+                .stop();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        boolean isProvenEarly = cluster.waitFor(openCut().hasAllKeysOf(retained));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isTrue();
+        assertThat(isProvenEarly).as("proof soon after the loss of a snapshot").isTrue();
     }
 
     @Test
