@@ -83,7 +83,7 @@ continues in the old one. Once that is older than `max_staleness` or lost, it tr
 | The earlier keys have the digest of the returned rows | A restarted replica, and changes among the later rows |
 | In the old cut, no row that has entered the earlier keys was among the later ones, and in the new cut, none that has left them | Rows that come from and go to other partitions, within the limits of the comparison |
 
-The paging state keeps the hashes of the rows that have left, so that one that returns is not repeated. Beyond 2,048 it keeps a time, and an insert among the later keys then needs the log since that time.
+The paging state keeps the hashes of the rows that have left, so that one that returns is not repeated. Beyond 2,048 it keeps a time, and an insert among the later keys then needs the log since that time. See [its limits](in-expires-without-crossing.md), and [the memory of the lists](key-change-lists-exhaust-heap.md).
 
 With the same load, none of 477 reads was wrong or refused. Reads with pauses of 9 s succeeded beside inserts and moves to a third depot, and 15 continued after the crash of a node.
 
