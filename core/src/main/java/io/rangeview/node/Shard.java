@@ -38,7 +38,6 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.log.RaftLog;
-import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.migration.bounds.RowBoundsScanner;
@@ -229,7 +228,7 @@ final class Shard {
             diskAdmission.handleTick();
             if (runtime.shardIndex() == 0) {
                 RaftLog log = environment.raftLog();
-                log.limitDiskBytes(log.getDiskBytes() + disk.getAvailableBytes(DiskPriority.BULK));
+                log.limitDiskBytes(log.getDiskBytes() + disk.getAvailableLogBytes());
             }
             coordinator.retainReplacedValues(environment.baseStore());
         });

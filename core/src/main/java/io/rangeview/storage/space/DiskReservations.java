@@ -3,7 +3,9 @@ package io.rangeview.storage.space;
 import io.rangeview.storage.Store;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +44,13 @@ public final class DiskReservations {
     /** {@link DiskLevel#FULL} ends only with this much space for writes, so that the level does not change with each flush. */
     private static final long HYSTERESIS_BYTES = 8L << 20;
 
+    /** The logs free this fraction more than a waiting copy needs, because the range and the stores grow until its next attempt. */
+    private static final int AWAITED_MARGIN_DIVISOR = 8;
+
     private final LongSupplier freeBytesSupplier;
     private final List<Store> stores = new ArrayList<>();
     private final List<Reservation> reservations = new ArrayList<>();
+    private final Map<Integer, Long> awaitedBytesByShard = new HashMap<>();
     private long volumeBytes;
     private boolean hasIncompleteSalvage;
     private boolean isFull;
@@ -101,6 +107,17 @@ public final class DiskReservations {
             reservedBytes += store.getPendingDiskBytes();
         }
         return getFreeBytes() - reservedBytes - computeHeadroomBytes(priority);
+    }
+
+    /** Sets the size of the largest copy of shard {@code shardIndex} that waits for space, or 0. */
+    public synchronized void setAwaitedBytes(int shardIndex, long byteCount) {
+        awaitedBytesByShard.put(shardIndex, byteCount);
+    }
+
+    /** Returns the bytes that the Raft log and the change logs may add. They yield to a waiting copy as they do to a running one. */
+    public synchronized long getAvailableLogBytes() {
+        long awaitedBytes = awaitedBytesByShard.values().stream().reduce(0L, Math::max);
+        return getAvailableBytes(DiskPriority.BULK) - awaitedBytes - awaitedBytes / AWAITED_MARGIN_DIVISOR;
     }
 
     public boolean hasSpace(DiskPriority priority) {

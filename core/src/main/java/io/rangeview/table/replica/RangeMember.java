@@ -94,6 +94,9 @@ public final class RangeMember implements StateMachine {
     /** From this time on, a snapshot starts below {@link #requiredFreeBytes} too, because the range may have shrunk. */
     private long spaceProbeNanos;
 
+    /** Whether {@link #requiredFreeBytes} is the size of a copy of files. */
+    private boolean isFileSpaceRequired;
+
     /** The {@link DriftMarks}. */
     private Set<Integer> driftedTableIds;
 
@@ -214,7 +217,18 @@ public final class RangeMember implements StateMachine {
         return requiredFreeBytes;
     }
 
+    /** Returns the size of the copy of files that waits for space, or 0. The wait lasts through a short return to the stored rows. */
+    long getAwaitedFileBytes() {
+        return isFileSpaceRequired && (receiver != null || !isSpaceProbeDue()) ? requiredFreeBytes : 0;
+    }
+
+    void setRequiredFileBytes(long byteCount, long probeDelayNanos) {
+        setRequiredFreeBytes(byteCount, probeDelayNanos);
+        isFileSpaceRequired = true;
+    }
+
     void setRequiredFreeBytes(long byteCount, long probeDelayNanos) {
+        isFileSpaceRequired = false;
         requiredFreeBytes = byteCount;
         spaceProbeNanos = environment.runtime().getNowNanos() + probeDelayNanos;
     }

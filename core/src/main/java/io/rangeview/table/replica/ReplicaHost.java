@@ -11,7 +11,6 @@ import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.RangeStore;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.entry.SchemaCache;
@@ -195,7 +194,7 @@ public final class ReplicaHost {
         long totalBytes = listReplicas().stream()
                 .mapToLong(replica -> replica.getMember().getChangeLogTrimmer().getRetainedBytes())
                 .sum();
-        long availableBytes = environment.disk().getAvailableBytes(DiskPriority.BULK)
+        long availableBytes = environment.disk().getAvailableLogBytes()
                 / environment.runtime().shardCount();
         boolean keepsPinnedRecords = totalBytes / 2 <= maxBytes || totalBytes < availableBytes;
         long limitBytes = Math.min(maxBytes, Math.max(MIN_CHANGE_LOG_BYTES, totalBytes + availableBytes));
@@ -263,6 +262,14 @@ public final class ReplicaHost {
     /** Flushes the store, so that the Raft log may drop the entries that the replicas have applied. */
     void flushReplicas() {
         durabilityTracker.flushStore();
+    }
+
+    private void publishAwaitedBytes() {
+        long byteCount = members.values().stream()
+                .mapToLong(RangeMember::getAwaitedFileBytes)
+                .max()
+                .orElse(0);
+        environment.disk().setAwaitedBytes(environment.runtime().shardIndex(), byteCount);
     }
 
     /** Each priority has its own limit, so that a range that refuses writes waits for no other copy. */
@@ -403,6 +410,7 @@ public final class ReplicaHost {
         durabilityTracker.handleTick();
         snapshotSender.handleTick();
         driftReporters.values().forEach(DriftReporter::handleTick);
+        publishAwaitedBytes();
         startSnapshotTransfers();
     }
 

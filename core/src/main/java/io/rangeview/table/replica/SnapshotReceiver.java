@@ -394,7 +394,7 @@ final class SnapshotReceiver {
                             member.getKeyspace().range(),
                             Math.ceilDiv(stored.missingBytes(), 1 << 20));
                 }
-                member.setRequiredFreeBytes(stored.missingBytes(), MIN_PROBE_DELAY_NANOS);
+                member.setRequiredFileBytes(stored.missingBytes(), MIN_PROBE_DELAY_NANOS);
                 postponeTransfer();
             } else {
                 member.setRequiredFreeBytes(0, 0);

@@ -9,13 +9,16 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The four replicas of a node have drifted, and it has room for the file copies of two. */
@@ -24,8 +27,8 @@ final class FileSnapshotSpaceTest {
     private static final int MANIFEST_BYTES = 2_000;
     private static final int SKIPPED_WRITE_COUNT = 40;
 
-    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
-    private final Machine target = cluster.getMachine(2);
+    private ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    private Machine target = cluster.getMachine(2);
 
     @Test
     void copiesThatDoNotFitTogetherRunInTurn() {
@@ -52,6 +55,41 @@ final class FileSnapshotSpaceTest {
 
         assertDriftedReplicasAreReplaced();
         assertThat(isLimited).isTrue();
+    }
+
+    @Test
+    void raftLogShrinksForACopyThatWaitsForSpace() {
+        assertCopiesTakeSpaceOfLog(5);
+    }
+
+    /** The limit of the log counts segments of the nominal size, and these exceed it by more than a copy lacks. */
+    @Test
+    @ExpectedFailure(message = "[installed copies]")
+    void raftLogWithOversizedSegmentsShrinksForACopy() {
+        assertCopiesTakeSpaceOfLog(7);
+    }
+
+    private void assertCopiesTakeSpaceOfLog(int writeRoundCount) {
+        cluster = new ShipmentCluster(1, 3, 64 << 20, new RaftLogOptions(2 << 20, 16 << 20, 32 << 20, 0));
+        target = cluster.getMachine(2);
+        // The log keeps these segments as spares after a flush.
+        for (int round = 0; round < writeRoundCount; round++) {
+            cluster.writeRows(cluster.getMachine(0), ROW_COUNT, round + 3, MANIFEST_BYTES);
+        }
+        driftReplicas();
+        LongSupplier logBytes = () -> target.getProcess().getRaftLog().getDiskBytes();
+        // Half of one copy fits beside the log. Only reservations count, because the chunks in flight after a refused
+        // header would shrink so small a log.
+        long capacityBytes =
+                DiskReservations.MIN_BULK_HEADROOM_BYTES + logBytes.getAsLong() + ROW_COUNT * MANIFEST_BYTES / 8;
+        target.setFreeDiskBytes(() -> capacityBytes - logBytes.getAsLong());
+
+        unblockSnapshots();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(cluster.getCounter(target, Counters.Counter.FILE_SNAPSHOTS))
+                .as("installed copies")
+                .isEqualTo(ShipmentCluster.RANGE_COUNT);
     }
 
     /** A replica whose copy does not start reopens its own rows from time to time. */
@@ -82,6 +120,12 @@ final class FileSnapshotSpaceTest {
 
     /** The next start of the target begins all copies at once. */
     private void prepareCopies() {
+        driftReplicas();
+        target.getProcess().kill();
+        unblockSnapshots();
+    }
+
+    private void driftReplicas() {
         cluster.writeRows(cluster.getMachine(0), ROW_COUNT, 1, MANIFEST_BYTES);
         cluster.getCluster().enableRangeFiles();
         for (Machine machine : cluster.getMachines()) {
@@ -96,7 +140,9 @@ final class FileSnapshotSpaceTest {
                 () -> cluster.getCounter(target, Counters.Counter.DRIFTED_BASE_REPLICAS)
                         >= ShipmentCluster.RANGE_COUNT);
         cluster.runFor(Duration.ofSeconds(1));
-        target.getProcess().kill();
+    }
+
+    private void unblockSnapshots() {
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
     }
 
