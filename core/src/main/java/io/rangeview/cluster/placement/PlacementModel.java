@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -65,6 +66,10 @@ final class PlacementModel {
 
     /** The replacement of {@code source} by {@code target} in one range; a null {@code source} adds a replica. */
     record Transfer(int range, @Nullable Node source, Node target) {}
+
+    private record Candidate(Node node, int cost) {
+        static final Comparator<Candidate> COST_ORDER = Comparator.comparingInt(Candidate::cost);
+    }
 
     private final Map<Long, Node> nodesById = new HashMap<>();
     private final List<Node> activeNodes = new ArrayList<>();
@@ -191,8 +196,13 @@ final class PlacementModel {
             if (!wouldSpreadViewSlots(range, source)) {
                 continue;
             }
-            List<Node> targets = activeNodes.stream()
-                    .filter(node -> canReplace(range, source, node) && isReceiver.test(node))
+            List<Node> receivers = activeNodes.stream()
+                    .filter(node ->
+                            (node.equals(source) || !getReplicas(range).contains(node)) && isReceiver.test(node))
+                    .toList();
+            List<Node> targets = receivers.stream()
+                    .filter(createEnablingFilter(range, source, receivers))
+                    .filter(node -> canReplace(range, source, node))
                     .sorted(createLoadOrder(range, source))
                     .toList();
             for (Node target : targets) {
@@ -206,6 +216,46 @@ final class PlacementModel {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns a necessary condition for a target in the further slot of {@code source} to let another replica move to one of {@code receivers}
+     * with fewer conflicts. It ignores only a conflict of machines between the two targets. Trying each target would take quadratic time in the node count.
+     */
+    private Predicate<Node> createEnablingFilter(int range, Node source, List<Node> receivers) {
+        Predicate<Node> filter = _ -> false;
+        for (Node replica : getReplicas(range)) {
+            if (replica.equals(source)) {
+                continue;
+            }
+            ToIntFunction<Node> getCost = node -> getConflictCost(range, replica, node) - getPairCost(source, node);
+            int currentCost = getCost.applyAsInt(replica);
+            for (Candidate candidate : listLowestCostCandidates(receivers, getCost)) {
+                filter = filter.or(target -> candidate.cost() + getSiteAndRackCost(target, candidate.node())
+                        < currentCost + getPairCost(target, replica));
+            }
+        }
+        return filter;
+    }
+
+    /** Returns the node with the lowest cost in each of the two best racks of each site. Any other node shares a rack with at most one of the two. */
+    private static List<Candidate> listLowestCostCandidates(List<Node> nodes, ToIntFunction<Node> getCost) {
+        Map<Integer, Candidate> candidatesByRack = new HashMap<>();
+        for (Node node : nodes) {
+            candidatesByRack.merge(
+                    node.rackIndex,
+                    new Candidate(node, getCost.applyAsInt(node)),
+                    BinaryOperator.minBy(Candidate.COST_ORDER));
+        }
+        Map<Integer, Integer> countsBySite = new HashMap<>();
+        List<Candidate> candidates = new ArrayList<>();
+        for (Candidate candidate :
+                candidatesByRack.values().stream().sorted(Candidate.COST_ORDER).toList()) {
+            if (countsBySite.merge(candidate.node().siteIndex, 1, Integer::sum) <= 2) {
+                candidates.add(candidate);
+            }
+        }
+        return candidates;
     }
 
     /** Returns whether the view slots would have fewer conflicts among themselves with {@code node} in one of them. */
@@ -325,8 +375,12 @@ final class PlacementModel {
     }
 
     private int getPairCost(Node first, Node second) {
+        return getSiteAndRackCost(first, second)
+                + (first.machineIndex == second.machineIndex ? MACHINE_CONFLICT_COST : 0);
+    }
+
+    private int getSiteAndRackCost(Node first, Node second) {
         return (hasSeveralSites && first.siteIndex == second.siteIndex ? SITE_CONFLICT_COST : 0)
-                + (first.machineIndex == second.machineIndex ? MACHINE_CONFLICT_COST : 0)
                 + (first.rackIndex == second.rackIndex ? RACK_CONFLICT_COST : 0);
     }
 
