@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +34,7 @@ final class LateAuditTest {
                 ShipmentCluster.createOptions(RETENTION, NodeOptions.DEFAULT.queueBytes()),
                 ShipmentCluster.LARGE_LOG_OPTIONS);
 
-        assertAuditRepairsMissedUpdate(cluster, driftedIndex, ROW_COUNT);
+        assertAuditRepairsMissedUpdate(cluster, driftedIndex, ROW_COUNT, 0);
     }
 
     @Test
@@ -50,10 +51,11 @@ final class LateAuditTest {
                         defaults.memoryBytesPerShard()),
                 ShipmentCluster.LARGE_LOG_OPTIONS);
 
-        assertAuditRepairsMissedUpdate(cluster, 0, 100);
+        assertAuditRepairsMissedUpdate(cluster, 0, 100, 20);
     }
 
-    private static void assertAuditRepairsMissedUpdate(ShipmentCluster cluster, int driftedIndex, int rowCount) {
+    private static void assertAuditRepairsMissedUpdate(
+            ShipmentCluster cluster, int driftedIndex, int rowCount, int maxRefusedCount) {
         cluster.writeRows(cluster.getMachine(0), rowCount, OLD_DRIVER, 10);
         cluster.getMachine(2).getProcess().kill();
         cluster.runFor(Duration.ofSeconds(10));
@@ -63,7 +65,7 @@ final class LateAuditTest {
         List<CompletableFuture<?>> writes = new ArrayList<>();
         for (int id = 0; id < rowCount; id++) {
             writes.add(cluster.startWrite(
-                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER, 10))));
+                    cluster.getMachine(0), id, List.of(ShipmentCluster.createUpsert(0, NEW_DRIVER + id, 10))));
             cluster.runFor(Duration.ofMillis(100));
         }
         cluster.runFor(Duration.ofMinutes(5));
@@ -71,8 +73,9 @@ final class LateAuditTest {
         cluster.runFor(Duration.ofSeconds(30));
 
         assertThat(writes.getFirst()).as("skipped write").isCompleted();
-        List<Integer> expectedDrivers = writes.stream()
-                .map(write -> isRefused(write) ? OLD_DRIVER : NEW_DRIVER)
+        assertThat(writes).filteredOn(LateAuditTest::isRefused).hasSizeLessThanOrEqualTo(maxRefusedCount);
+        List<Integer> expectedDrivers = IntStream.range(0, rowCount)
+                .mapToObj(id -> isRefused(writes.get(id)) ? OLD_DRIVER : NEW_DRIVER + id)
                 .toList();
         assertThat(listDrivers(cluster, 0))
                 .as("drivers after the audit")
