@@ -22,7 +22,7 @@ The client has the missing information in all five, so a client library can remo
 
 | Case | First history | Second history | Consequence |
 | --- | --- | --- | --- |
-| Two late attempts with one timestamp | The driver answers a challenge with its resend | The application has gone on, and a second late attempt follows the challenge | The frames are equal, and no error makes every retry policy echo a value. Python's default policy [echoes a consistency level](resent-writes.md#without-driver-timestamps-a-failed-attempt), which challenges do not use. Only `Unprepared` causes another message, but not for a text statement, and Python also sends that for a finished request. Drivers answer the other challenges once, so asking twice refuses every awaited write, and three attempts would pass it |
+| Two late attempts with one timestamp | The driver answers a challenge with its resend | The application has gone on, and a second late attempt follows the challenge | The frames are equal, and no error makes every retry policy echo a value. Python's default policy [echoes a consistency level](resent-writes.md#without-driver-timestamps), which challenges do not use. Only `Unprepared` causes another message, but not for a text statement, and Python also sends that for a finished request. Drivers answer the other challenges once, so asking twice refuses every awaited write, and three attempts would pass it |
 | A late speculative execution of the stock Java driver, first on its connection | W is acknowledged and truncated, and its second execution arrives 1 s late | A client whose clock is 1 s slow repeats W after the `TRUNCATE`, and pipelines W2 to another node | The connection has no request by which to measure the delay. Applying is wrong in the first. In the second, a timeout refuses ordinary work, and a challenge gives W a timestamp above W2's, which reverses them without any fault |
 
 ## Nodes that cannot reach each other
@@ -59,7 +59,7 @@ A third model, which wrote none of these protocols, checked all arguments by rea
 | Case | Finding |
 | --- | --- |
 | A late speculative execution, first on its connection | **Did not hold.** The histories differ in the first attempt, whose timestamp is timely in one and 1 s old in the other. A range now takes the clock's lag from that attempt, and challenges the second (`ChallengedWriteTest`). The argument holds if the first attempt was late too. If the range has evicted it, a lag for each writer would still decide; that is not built |
-| A resend without a timestamp | A cost, not an impossibility. A challenge of every such write would double its round trips, and use up the retry that it needs after `Unavailable`. Challenging only a recently seen statement [was tried](resent-writes.md#without-driver-timestamps-a-failed-attempt): it ends the duplicates, but fails the repeated writes of applications that turn retries off |
+| A resend without a timestamp | A cost, not an impossibility. A challenge of every such write would double its round trips, and use up the retry that it needs after `Unavailable`. Challenging only a recently seen statement [was tried](resent-writes.md#without-driver-timestamps): it ends the duplicates, but fails the repeated writes of applications that turn retries off |
 | An added field | A cost too: refusing short values is never wrong. The stored row is a signal, so a write that would erase the field is [now refused](../bugs/cql/prepared-marker-fields.md). Without a stored field, a refusal would stop ordinary work |
 | `move-node` on a copy | Holds for the command. The operator knows which history it is |
 | A line above a CSV header | The lines are equal, but a refusal is right in both, and `import` now gives one |
@@ -89,7 +89,7 @@ A fifth model, which wrote none of the arguments, read the source of Python 3.25
 | --- | --- | --- |
 | Java takes a new timestamp for each attempt | `sendRequest` calls `Conversions.toMessage`, which calls the generator | Holds |
 | Node keeps its timestamp | After `Unprepared`, `_retry` clones the request. `BatchRequest.clone` takes a new timestamp | **Not for a batch that is prepared again.** Java's argument covers it, and the known issue now names it. Not reproduced |
-| Python resends equal bytes | `_retry_task` sends the same message. Only the consistency level can change | Holds. [Two attempts](resent-writes.md#without-driver-timestamps-a-failed-attempt) at a challenge failed |
+| Python resends equal bytes | `_retry_task` sends the same message. Only the consistency level can change | Holds. [Two attempts](resent-writes.md#without-driver-timestamps) at a challenge failed |
 | The added field is never sent | Python binds once, and `_execute_after_prepare` replaces only the result metadata. Node encodes an `EXECUTE` again, but not a batch | **Did not hold for Node's statements**, which are [fixed](../bugs/cql/prepared-marker-fields.md#the-first-value-of-a-field). For Python, three attempts failed |
 | A busy range would need new state for each client | `EvictedWrites` already has each writer's least lag | **Did not hold.** Any timely write of the session to that range now shows the delay of a speculative execution. Without one, the argument holds |
 | Two late attempts reach one node with one timestamp | A Python request visits each host once, unless an answer asks for a retry | Holds, but Python needs a generator that repeats a timestamp |

@@ -14,3 +14,5 @@ The 600 pages then took 0.5 s. With one delete added, so that each needs the lis
 **Test.** `ViewCutTest.concurrentPagesWaitForTheMemoryOfLongChangeLists`, which fails without the reservation.
 
 **Cost.** One more round trip for the first page after a delete, and one for a long list. A list still has all inserts, although only those of deleted rows matter.
+
+**Still open, without a test.** With one delete among the inserts, the tester's 1,000 pages took 7 s, and 615 got `Overloaded`. Before pages shared a cut, all took 0.3 s. A list has every insert, although only those of removed rows matter.

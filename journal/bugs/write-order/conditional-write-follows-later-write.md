@@ -6,7 +6,7 @@
 
 **Cause.** A conditional write takes effect where it is tested, whatever has overtaken it.
 
-**Fix.** If its conditions hold, it is refused after a later plain write of its client to a cell that it writes or tests. A later conditional write [does not refuse it](../../design/late-writes.md#open).
+**Fix.** If its conditions hold, it is refused after a later plain write of its client to a cell that it writes or tests. A later conditional write [does not refuse it](../../design/late-writes.md#what-remains).
 
 **Tests.** `OvertakenWriteTest.conditionalWriteThatOnlyALaterWriteEnablesDoesNotReplaceIt` was an expected failure. Two tests beside it asserted the wrong answer, and now assert the refusal.
 

@@ -7,6 +7,7 @@
 **Cause.** The driver takes a timestamp when it constructs the request, after it has awaited the preparation. A call with more such steps gets the later timestamp, and is sent later.
 
 **Why no server can prevent it.** The requests have the same bytes, order and timing as those of an application that has made the calls in the other order. Refusing them would refuse all pipelining.
+A second model read the driver's source and logged its requests: both orders of the calls send the same sequence, also at a statement's first use.
 
 A second reviewer confirmed this in the source of 4.10.0, whose request constructors take the timestamp, and by logging the requests. Both orders of a prepared and a text statement sent the text first.
 Both orders of a new and a known prepared statement sent `PREPARE`, the known one, and then the new one. So not even the `PREPARE` shows the order of the calls.
