@@ -11,7 +11,10 @@ It was first taken for a regression of [the reservation at the header](file-copi
 
 **Test.** `FileSnapshotSpaceTest.raftLogShrinksForACopyThatWaitsForSpace`. No test covers the change logs, which are trimmed up to a minute later.
 
-**Cost.** The logs stay at their minimum while a copy waits that can never fit.
+**Cost.** The logs' limits stay at their minimum while a copy waits that can never fit.
+
+**Under large writes, open.** An independent model tester (storage) wrote about 6 MB/s while a replica waited. The Raft log grew from 32 to 121 MiB, and the copy began about 60 s after space was freed. With two such ranges the node became full.
+By reading, the waiting replica applies nothing, and so pins the log. The build before the fix was as slow.
 
 **Still open.** The Raft log's limit counts segments of the nominal size. If they exceed it together by more than the copy lacks, none is deleted (`raftLogWithOversizedSegmentsShrinksForACopy`). Dividing by their mean size was not tried.
 A snapshot of rows that waits for space shrinks no log. Change streams keep their records, because discarding them for a copy that may never fit is worse than the wait.
