@@ -11,6 +11,7 @@ import io.rangeview.request.ConditionResult;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.ResendHash;
 import io.rangeview.request.SnapshotRetention;
@@ -49,6 +50,9 @@ final class TransactionClients {
 
     /** With {@link #MAX_CLOCK_OFFSET_MICROS}, an answer within this time leaves no reason to refuse a timestamp. */
     private static final long TIMELY_ANSWER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** As in the query layer. Only a read without a key list needs them, because it waits for no stalled batch. */
+    private static final int MAX_RESTART_COUNT = 2;
 
     private static final RowId FILLED_PARTITION = new RowId(1, 0, 0);
 
@@ -353,13 +357,8 @@ final class TransactionClients {
                 machine,
                 table.id(),
                 description,
-                database -> database.read(requests.getFirst()
-                                .withSnapshots(SnapshotRetention.ALWAYS, List.of())
-                                .withSubranges(snapshotKeys))
-                        .thenCompose(first -> database.read(
-                                        requests.getLast().withSnapshots(SnapshotRetention.NEVER, first.snapshotIds()))
-                                .whenComplete((_, _) -> database.releaseSnapshots(first.snapshotIds()))
-                                .thenApply(last -> List.of(first, last))),
+                database -> readInOneSnapshot(
+                        database, requests, snapshotKeys, snapshotKeys.isEmpty() ? MAX_RESTART_COUNT : 0),
                 results -> {
                     if (cluster.wasDamagedSince(startNanos)) {
                         return;
@@ -375,6 +374,22 @@ final class TransactionClients {
                     addRead(description, false, startNanos, writersByRow);
                 },
                 failure -> isStalePlan(failure, table.id(), schema.version()));
+    }
+
+    /** Starts again up to {@code restartCount} times if the second request meets locked rows. */
+    private static CompletableFuture<List<ReadResult>> readInOneSnapshot(
+            Database database, List<ReadRequest> requests, List<KeyRange> snapshotKeys, int restartCount) {
+        return database.read(requests.getFirst()
+                        .withSnapshots(SnapshotRetention.ALWAYS, List.of())
+                        .withSubranges(snapshotKeys))
+                .thenCompose(first -> database.read(
+                                requests.getLast().withSnapshots(SnapshotRetention.NEVER, first.snapshotIds()))
+                        .whenComplete((_, _) -> database.releaseSnapshots(first.snapshotIds()))
+                        .thenApply(last -> List.of(first, last))
+                        .exceptionallyCompose(failure -> restartCount > 0
+                                        && String.valueOf(failure.getMessage()).contains("has locked rows")
+                                ? readInOneSnapshot(database, requests, snapshotKeys, restartCount - 1)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     private void readView(Machine machine, Schema schema) {
