@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.context.DriverContext;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.time.TimestampGenerator;
 import com.datastax.oss.protocol.internal.request.Query;
@@ -103,6 +104,30 @@ class RetriedWriteOrderTest {
             assertThat(cluster.database.writes)
                     .as("timestamps of the first write")
                     .allMatch(attempt -> attempt.write().timestamp().micros() < secondMicros);
+        }
+    }
+
+    /** The node of the first attempt is cut off, so it neither applies nor answers it. */
+    @Test
+    @ExpectedFailure(message = "[timestamp of the retry]")
+    void retryAfterABrokenConnectionStaysBeforeTheNextWrite() {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            CompletableFuture<?> firstWrite = session.executeAsync(
+                            SimpleStatement.newInstance(UPDATE.formatted("first"))
+                                    .setIdempotent(true))
+                    .toCompletableFuture();
+            TestCluster.waitUntil("the write has arrived", () -> !cluster.database.writes.isEmpty());
+            session.execute(UPDATE.formatted("second"));
+            long secondMicros =
+                    cluster.database.writes.getLast().write().timestamp().micros();
+
+            cluster.getServer(cluster.database.writes.getFirst().nodeId()).close();
+            firstWrite.join();
+
+            assertThat(cluster.database.writes).hasSize(3);
+            assertThat(cluster.database.writes.getLast().write().timestamp().micros())
+                    .as("timestamp of the retry")
+                    .isLessThan(secondMicros);
         }
     }
 

@@ -12,7 +12,9 @@ import io.rangeview.request.Attempt.Confirmation;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.schema.Schema;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,26 @@ class ResendGuardTest {
         sendAttempt(increment, Confirmation.AWAITED, getSchema());
 
         assertThat(fixture.selectValues("SELECT n FROM hits")).containsExactly(1L, 1L);
+    }
+
+    /** The table is truncated between the writes to the two partitions. */
+    @Test
+    @ExpectedFailure(message = "the write is confirmed in 1 of 2 partitions")
+    void onlyAttemptOfAnUnloggedBatchSucceedsAcrossATruncation() {
+        String batch = "BEGIN UNLOGGED BATCH INSERT INTO t (id) VALUES (" + KEY + "); INSERT INTO t (id) VALUES ("
+                + OTHER_KEY + "); APPLY BATCH";
+        var requestCount = new AtomicInteger();
+        fixture.database.failureRule = _ -> {
+            if (requestCount.incrementAndGet() == 2) {
+                fixture.client = QueryFixture.SUPERUSER;
+                fixture.executeQuery("TRUNCATE t");
+            }
+            return null;
+        };
+
+        sendRequest(batch, 1);
+
+        assertThat(fixture.selectRows("SELECT id FROM t")).isNotEmpty();
     }
 
     @Test

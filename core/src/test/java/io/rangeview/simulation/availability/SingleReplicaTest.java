@@ -25,6 +25,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.replica.SurvivorCheck;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Collection;
@@ -462,6 +463,26 @@ final class SingleReplicaTest {
         cluster.runFor(Duration.ofSeconds(60));
         assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(19);
         assertThat(countAllRows(cluster, ShipmentCluster.DRIVER_VIEW)).isEqualTo(19);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refused ranges after the return of the intact copy]")
+    void intactCopyRestoresDamageThatFollowsTheSurvivorCheck() {
+        ScriptedCluster cluster = addNodesThatCannotCopyOneRange(20, 1);
+        killSecondNode(cluster);
+        assertThat(checkFounder(cluster)).containsOnly(SurvivorCheck.Result.INTACT);
+        deleteStoredRow(cluster, 0);
+
+        var removal = new MetadataCommand.RemoveNode(getNodeId(cluster.getMachine(1)));
+        cluster.callNode(0, node -> node.getMetadataService().submit(removal));
+        cluster.runFor(Duration.ofSeconds(60));
+        cluster.startMachine(cluster.getMachine(1));
+        runDryRun(cluster);
+
+        assertThat(listRefusedRanges(cluster))
+                .as("refused ranges after the return of the intact copy")
+                .isEmpty();
+        assertThat(countAllRows(cluster, Shipments.TABLE)).isEqualTo(20);
     }
 
     @Test

@@ -25,6 +25,7 @@ import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -204,6 +205,31 @@ final class LeaseRenewalTest {
         assertThat(leaderClock.getCausalTimeMicros()).isEqualTo(leaderClock.getTimeMicros());
         assertThat(cluster.countRows(leaderIndex, table)).as("live leases").isOne();
         assertThat(renewLease(leaderIndex)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[live leases after the short jump]")
+    void shortJumpOfOneClockExpiresNoLeaseEarlyOnTheOthers() {
+        int leaderIndex = cluster.findLeaderIndex();
+        int fastIndex = (leaderIndex + 1) % 3;
+        advanceToMillisOfSecond(100);
+        cluster.write(Shipments.TABLE, KEY, createAssignment(1));
+        advanceToMillisOfSecond(880);
+        assertThat(cluster.countRows(leaderIndex, Shipments.TABLE)).isOne();
+
+        cluster.getMachine(fastIndex).getProcess().getClock().shiftClocks(Duration.ofMillis(150));
+        cluster.countRows(fastIndex, Shipments.TABLE);
+        int rowCount = cluster.countRows(leaderIndex, Shipments.TABLE);
+
+        long nowMicros = cluster.getMachine(leaderIndex)
+                .getProcess()
+                .getShard(0)
+                .clusterClock()
+                .getTimeMicros();
+        assertThat(nowMicros / 1000 % 1000)
+                .as("millisecond of the second before the expiry")
+                .isBetween(880L, 950L);
+        assertThat(rowCount).as("live leases after the short jump").isOne();
     }
 
     @Test

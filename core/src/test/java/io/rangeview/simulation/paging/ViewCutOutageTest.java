@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.ViewCut;
+import io.rangeview.node.NodeOptions;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RetainedCut;
@@ -138,17 +139,26 @@ final class ViewCutOutageTest {
 
     @Test
     void choosesReplicasThatAgreeIfFeedsStopWithoutALostMajority() {
-        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
-        cluster.runFor(Duration.ofSeconds(6));
-        network.blockChannel(Channel.FEED_SOURCE);
-        network.blockChannel(Channel.FEED_SUBSCRIBER);
-        network.healPartitions();
-        cluster.runFor(Duration.ofSeconds(20));
+        stopFeedsBesideLaggingNode();
 
         for (Machine coordinator : listLiveMachines()) {
             assertThat(readIds(coordinator, listAllDrivers())).isEqualTo(ALL_IDS);
         }
         assertThat(warnings).isNotEmpty().allMatch(warning -> warning.contains("may be stale"));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[simulated duration of the read]")
+    void answersWithinTheRequestTimeoutIfFeedsStopWithoutALostMajority() {
+        stopFeedsBesideLaggingNode();
+
+        for (Machine coordinator : listLiveMachines()) {
+            long startNanos = cluster.getSimulator().getNowNanos();
+            assertThat(readIds(coordinator, listAllDrivers())).isEqualTo(ALL_IDS);
+            assertThat(Duration.ofNanos(cluster.getSimulator().getNowNanos() - startNanos))
+                    .as("simulated duration of the read")
+                    .isLessThan(NodeOptions.DEFAULT.requestTimeout());
+        }
     }
 
     @Test
@@ -204,6 +214,15 @@ final class ViewCutOutageTest {
             ReadRequest request = ModelRow.createRequest(view, schemaVersion, keyRanges.getFirst(), false, 1, false);
             return node.getDatabase().openViewCut(request, keyRanges);
         }));
+    }
+
+    private void stopFeedsBesideLaggingNode() {
+        moveRowsBehindLaggingNode(RAISED_STALENESS_MILLIS);
+        cluster.runFor(Duration.ofSeconds(6));
+        network.blockChannel(Channel.FEED_SOURCE);
+        network.blockChannel(Channel.FEED_SUBSCRIBER);
+        network.healPartitions();
+        cluster.runFor(Duration.ofSeconds(20));
     }
 
     private void createView(long maxStalenessMillis) {

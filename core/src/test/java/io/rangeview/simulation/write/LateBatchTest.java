@@ -10,6 +10,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,29 @@ final class LateBatchTest {
         cluster.getMachine(1).getProcess().pause();
 
         assertRefused(sendBatch(timestampMicros));
+    }
+
+    @Test
+    void restoresNoDeletedRowAfterALongDelay() {
+        assertNoRowIsRestoredAfterALongDelay(1_000_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the late batch]")
+    void restoresNoDeletedRowAfterALongDelayIfItsClockIsFarAhead() {
+        assertNoRowIsRestoredAfterALongDelay(3_000_000);
+    }
+
+    private void assertNoRowIsRestoredAfterALongDelay(long clockOffsetMicros) {
+        long timestampMicros = writeFirstRow(clockOffsetMicros) - 1;
+        deleteSecondRow();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        sendBatch(timestampMicros);
+
+        assertThat(cluster.countRows(0, Shipments.TABLE))
+                .as("rows after the late batch")
+                .isOne();
     }
 
     private void deleteSecondRow() {
