@@ -18,7 +18,8 @@ A review found three more, which Cassandra applications meet without any fault.
 | The same client changes tables that the other has just created | 10 of 10 time out | 0 |
 | Python's unlogged batches during 20 truncations | 11 of 1,044 time out | 11 of 686 |
 
-These are single runs on a busy machine. In the last row, the statement restarts for the new table, and its range knows the resend hash from the old one.
+These are single runs on a busy machine. In the last row, the statement restarted for the new table, and its range knew the resend hash from the old one.
+A partly applied statement is now a timeout with any driver (`ResendGuardTest.onlyAttemptOfAnUnloggedBatchSucceedsAcrossATruncation`, expected to fail).
 
 ## The signal
 

@@ -28,4 +28,4 @@ the fix, because the renewal overtook the batches for which the reads waited.
 
 **Cost.** A value expires by the fastest confirmed cluster time, which drift can put ahead between two votes, and a slower leader gives its entries one time until it has caught up.
 
-**Limits.** A node ignores a second that is over 2 s ahead, because such clocks disagree, and the rules for pauses and uncertain times apply. A node of 0.4.0 passes on no second. A jump of under 300 ms is no gap between ticks, so values can expire that much early.
+**Limits.** A node ignores a second that is over 2 s ahead, because such clocks disagree, and the rules for pauses and uncertain times apply. A node of 0.4.0 passes on no second. A jump of under 300 ms is no gap between ticks, so values can expire that much early (`LeaseRenewalTest.shortJumpOfOneClockExpiresNoLeaseEarlyOnTheOthers`, expected to fail).

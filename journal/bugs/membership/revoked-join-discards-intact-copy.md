@@ -17,7 +17,7 @@ Damage that the scan finds is repaired from the joining node as soon as that run
 
 No check can close that interval. Take damage to a row just after its range's scan has read it. In one history it occurs before the removal commits, and in the other just after. No node reads the row in between, so
 all nodes get the same input, and a second scan only moves the interval. The second history is the ordinary loss of a sole replica, which the operator has asked for. The first has the same outcome: the damage is refused
-once it is detected, and the removal does not touch the unreachable node's disk. This is an argument, and has no test.
+once it is detected, and the removal does not touch the unreachable node's disk. `SingleReplicaTest.intactCopyRestoresDamageThatFollowsTheSurvivorCheck` has the first history, and is expected to fail.
 
 **Checked** by a second model: it holds. A row can change between its last read and the commit, however close those are, and nothing reports that. Scanning again would only shorten the interval.
 

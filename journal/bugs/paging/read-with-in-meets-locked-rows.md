@@ -1,9 +1,16 @@
-# A read with a clustering `IN` was refused without a fault (open)
+# A read with a clustering `IN` and no key list meets locked rows (open)
 
 **Found by** the simulation, in 1 of 200 new seeds at 4a40b14e: `scripts/simulate --scenario dead_node --seed 9400118 --workload transactions`.
 
-**How it showed.** Under constant logged batches on its partition, and before the first fault, a read of two rows ended in `Unavailable`: "An unfinished logged batch has locked rows of this page". No answer was wrong.
+**How it showed.** Under constant logged batches on its partition, a read of two rows ended in `Unavailable`: "An unfinished logged batch has locked rows of this page". No answer was wrong.
 
-**Cause,** from the code and not traced. A later request of one page continues in the first one's snapshot, and is refused if a batch had locked its rows when that snapshot was opened. The page starts again only a few times.
+**Cause.** The read began 0.3 s after a node had died, and listed no keys, as a coordinator of 0.4.0 does. A replica then cannot know which rows the page needs, so it waits only 0.4 s for the partition's batches,
+and refuses a later request for a row that was still locked. The query layer starts such a page again twice, but the simulated client did not.
 
-**Why it is open.** No fix was tried, and it has no scripted test.
+**Wrong guess.** The first report placed the read before any fault, and took it for one with a key list.
+
+**Change.** The simulated client restarts a read without a key list as the query layer does, and the seed then has no failed request. A read with a key list still gets one attempt. The server is unchanged.
+
+**Why it is open.** Without the list, a longer wait would also delay the reads of rows that no batch has locked. It ends with `upgrade --finalize`.
+
+**Tests.** In `RetainedPartitionReadTest`, `laterReadIsRefusedWhileTheBatchIsStalled` has the refusal, and `stalledBatchDoesNotDelayTheReadOfAnotherRowWithoutAKeyList` is expected to fail.
