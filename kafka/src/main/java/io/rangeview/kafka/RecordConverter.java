@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
@@ -63,21 +64,27 @@ final class RecordConverter {
     }
 
     /**
-     * Returns the key of the record, whose schema is {@link #getKeySchema} unless a key column has a zero-length value that becomes null. The key
-     * then names those columns in a further field, because null stands for the static row.
+     * Returns the key of the record, with the fields of {@code keyLayout}. If key columns have a zero-length value that becomes null, the key
+     * names them in a further field, because null stands for the static row.
      */
     @Nullable
-    Struct convertRecordKey(Change change) {
-        Struct key = convertKey(change);
-        return key == null
-                ? null
-                : addZeroLengthColumns(
-                        key,
-                        layout.getKeyColumns().stream()
-                                .filter(column -> key.get(column.getName()) == null
-                                        && change.getRow().getBytesUnsafe(column.getOldIndex()) != null)
-                                .map(ChangeColumn::getName)
-                                .toList());
+    Struct convertRecordKey(Change change, KeyLayout keyLayout) {
+        Struct currentKey = convertKey(change);
+        if (currentKey == null) {
+            return null;
+        }
+        Struct key = keyLayout.convertKey(currentKey);
+        List<ChangeColumn> columns = layout.getKeyColumns();
+        return addZeroLengthColumns(
+                key,
+                key.schema().fields().stream()
+                        .filter(field -> key.get(field) == null
+                                && change.getRow()
+                                                .getBytesUnsafe(columns.get(field.index())
+                                                        .getOldIndex())
+                                        != null)
+                        .map(Field::name)
+                        .toList());
     }
 
     private static Struct addZeroLengthColumns(Struct key, List<String> columnNames) {

@@ -16,6 +16,8 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The records of one table. Its offset is one {@link StreamPosition}: the worker commits the offsets of different source partitions
@@ -29,6 +31,7 @@ final class TableSource {
     private static final String RANGE_KEY = "range";
     private static final String CURSOR_KEY = "cursor";
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableSource.class);
 
     private final ChangeStream stream;
     private final SourceConfiguration configuration;
@@ -36,6 +39,7 @@ final class TableSource {
     private final Map<String, String> sourcePartition;
     private final String tableName;
     private final String topic;
+    private KeyLayout keyLayout = new KeyLayout();
     private @Nullable StartRecord startRecord;
     private boolean isStartRecordPolled;
     private long nextOffsetCheckNanos = System.nanoTime();
@@ -96,7 +100,9 @@ final class TableSource {
 
     /** The record has no value unless it must pass transformations, which expect the fields of a change. A compacted topic needs its key. */
     private StartRecord createStartRecord(StreamPosition position) {
-        Map<String, String> offset = Map.of(POSITION_KEY, position.formatText());
+        var converter = new RecordConverter(stream.readLayout());
+        keyLayout.registerSchema(converter.getKeySchema());
+        Map<String, String> offset = keyLayout.createOffset(Map.of(POSITION_KEY, position.formatText()));
         if (!configuration.hasTransformations()) {
             return new StartRecord(new SourceRecord(
                     sourcePartition,
@@ -107,7 +113,6 @@ final class TableSource {
                     null,
                     null));
         }
-        var converter = new RecordConverter(stream.readLayout());
         return new StartRecord(new SourceRecord(
                 sourcePartition,
                 offset,
@@ -121,6 +126,15 @@ final class TableSource {
     private boolean tryStartAtStoredOffset() {
         Map<String, Object> storedOffset = storedOffsets.offset(sourcePartition);
         if (storedOffset != null) {
+            keyLayout = KeyLayout.parseOffset(storedOffset);
+            if (keyLayout.isEmpty()) {
+                keyLayout.registerSchema(new RecordConverter(stream.readLayout()).getKeySchema());
+                LOGGER.warn(
+                        "The offset of {} has no key layout, so record keys get the current names and fields. They differ from"
+                                + " the keys in topic {} if a key column or its user type was altered since the last record",
+                        tableName,
+                        topic);
+            }
             startConsumer(parseOffset(storedOffset));
         }
         return storedOffset != null;
@@ -151,6 +165,7 @@ final class TableSource {
             Change change = changes.get(index);
             if (converter == null || !converter.getLayout().equals(change.getLayout())) {
                 converter = new RecordConverter(change.getLayout());
+                keyLayout.registerSchema(converter.getKeySchema());
             }
             Map<String, String> offset;
             if (index == changes.size() - 1) {
@@ -165,10 +180,10 @@ final class TableSource {
                         CURSOR_KEY,
                         change.getCursor());
             }
-            Struct key = converter.convertRecordKey(change);
+            Struct key = converter.convertRecordKey(change, keyLayout);
             records.add(new SourceRecord(
                     sourcePartition,
-                    offset,
+                    keyLayout.createOffset(offset),
                     topic,
                     key == null ? converter.getKeySchema() : key.schema(),
                     key,

@@ -110,7 +110,6 @@ class ConnectorIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[key after the rename]")
     void aRowKeepsItsKeyWhenAKeyColumnIsRenamed() throws Exception {
         try (var kafka = new KafkaProcesses(directory, HOST)) {
             startWithEmptyTable(kafka);
@@ -124,6 +123,87 @@ class ConnectorIT {
                 String newKey = readRecords(consumer, 1).get(0).key();
 
                 assertThat(newKey).as("key after the rename").isEqualTo(oldKey);
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
+    void aRowKeepsItsKeyWhenItsColumnAndTypeAreAlteredWhileTheWorkerIsDown() throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            kafka.startBroker();
+            Process worker = kafka.startWorker(true);
+            startCluster();
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TYPE k.code (a int);
+                    CREATE TABLE k.t (id int, stop frozen<code>, v int, PRIMARY KEY (id, stop)) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id, stop) VALUES (0, {a: 1});""");
+            createConnector(kafka, Map.of());
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                String oldKey = readRecords(consumer, 1).getFirst().key();
+                worker.destroyForcibly().waitFor();
+                executeCql("""
+                        ALTER TABLE k.t RENAME id TO shipment;
+                        ALTER TYPE k.code ADD b int;
+                        UPDATE k.t SET v = 1 WHERE shipment = 0 AND stop = {a: 1};
+                        UPDATE k.t SET v = 1 WHERE shipment = 0 AND stop = {a: 1, b: 2};""");
+                kafka.startWorker(true);
+
+                assertThat(readRecords(consumer, 2))
+                        .extracting(ConsumerRecord::key)
+                        .containsExactly(oldKey, "{\"id\":0,\"stop\":{\"a\":1,\"b\":2}}");
+            }
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "Compacted topic cannot accept message without key")
+    void deliversATruncationToACompactedTopicWithStringKeys() throws Exception {
+        assertTwoRecordsArrive(
+                "INSERT INTO k.t (id) VALUES (now())",
+                "TRUNCATE k.t",
+                Map.of(
+                        "key.converter", "org.apache.kafka.connect.storage.StringConverter",
+                        "topic.creation.default.partitions", "1",
+                        "topic.creation.default.replication.factor", "1",
+                        "topic.creation.default.cleanup.policy", "compact"));
+    }
+
+    @Test
+    @ExpectedFailure(message = "RecordTooLargeException")
+    void deliversASmallUpdateOfARowOf600Kilobytes() throws Exception {
+        String condition = " WHERE id = 50554d6e-29bb-11e5-b345-feff819cdc9f;";
+        assertTwoRecordsArrive(
+                "ALTER TABLE k.t ADD note text; UPDATE k.t SET note = '" + "x".repeat(600_000) + "'" + condition,
+                "UPDATE k.t SET status = 'new'" + condition,
+                Map.of());
+    }
+
+    /** Executes {@code secondStatement} after the record of {@code firstStatements} has arrived. */
+    private void assertTwoRecordsArrive(String firstStatements, String secondStatement, Map<String, String> settings)
+            throws Exception {
+        try (var kafka = new KafkaProcesses(directory, HOST)) {
+            startWithEmptyTable(kafka);
+            Path file = Files.writeString(directory.resolve("statements.cql"), firstStatements);
+            runRangeview("shell", "--host", HOST, "--cluster-directory", getClusterDirectory(), "-f", file.toString());
+            createConnector(kafka, settings);
+            try (var consumer = openConsumer(kafka, "rangeview.k.t")) {
+                readRecords(consumer, 1);
+                executeCql(secondStatement);
+
+                long startNanos = System.nanoTime();
+                while (consumer.poll(Duration.ofMillis(200)).isEmpty()) {
+                    assertThat(readTaskFailure(kafka)).isEmpty();
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                            .as("wait for the second record")
+                            .isLessThan(TIMEOUT);
+                }
             }
         } finally {
             runRangeview("cluster", "stop", "--directory", getClusterDirectory());
@@ -367,7 +447,9 @@ class ConnectorIT {
                 "isolation.level",
                 "read_committed",
                 "auto.offset.reset",
-                "earliest");
+                "earliest",
+                "allow.auto.create.topics",
+                false);
         var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
         consumer.assign(List.of(new TopicPartition(topic, 0)));
         return consumer;
