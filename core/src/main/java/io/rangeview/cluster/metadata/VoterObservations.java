@@ -3,7 +3,6 @@ package io.rangeview.cluster.metadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +11,21 @@ final class VoterObservations {
     /** Three intervals of {@link NodeReporter}. */
     private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private record Observation(List<Long> unavailableIds, long receivedNanos) {}
+    /** Reports also name a node that has stalled briefly, until shortly after its return. */
+    private static final long MIN_BROKEN_LINK_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** @param startNanosByUnavailableId the time of the first of the consecutive reports that name each node */
+    private record Observation(
+            List<Long> unavailableIds, Map<Long, Long> startNanosByUnavailableId, long receivedNanos) {}
 
     private final Map<Long, Observation> observationsByVoterId = new HashMap<>();
 
     void recordObservation(long voterId, List<Long> unavailableIds, long nowNanos) {
-        observationsByVoterId.put(voterId, new Observation(unavailableIds, nowNanos));
+        Observation previous = findRecentObservation(voterId, nowNanos);
+        Map<Long, Long> previousStarts = previous == null ? Map.of() : previous.startNanosByUnavailableId();
+        Map<Long, Long> starts = new HashMap<>();
+        unavailableIds.forEach(nodeId -> starts.put(nodeId, previousStarts.getOrDefault(nodeId, nowNanos)));
+        observationsByVoterId.put(voterId, new Observation(unavailableIds, starts, nowNanos));
     }
 
     /** Returns whether more than half of {@code voterIds} reach the node. It counts itself only if another voter reaches it. */
@@ -31,20 +39,31 @@ final class VoterObservations {
         return observerCount > 0 && observerCount + (voterIds.contains(nodeId) ? 1 : 0) > voterIds.size() / 2;
     }
 
-    /** Returns whether either node has recently reported the other as unavailable. */
+    /** Returns whether the reports of either node have named the other as unavailable for {@link #MIN_BROKEN_LINK_NANOS}. */
     boolean isLinkBroken(long firstId, long secondId, long nowNanos) {
-        return Objects.requireNonNullElse(findUnavailableIds(firstId, nowNanos), List.of())
-                        .contains(secondId)
-                || Objects.requireNonNullElse(findUnavailableIds(secondId, nowNanos), List.of())
-                        .contains(firstId);
+        return hasReportedBrokenLink(firstId, secondId, nowNanos) || hasReportedBrokenLink(secondId, firstId, nowNanos);
     }
 
     /** Returns null if the voter has not reported recently. */
     @Nullable
     List<Long> findUnavailableIds(long voterId, long nowNanos) {
+        Observation observation = findRecentObservation(voterId, nowNanos);
+        return observation == null ? null : observation.unavailableIds();
+    }
+
+    private boolean hasReportedBrokenLink(long voterId, long peerId, long nowNanos) {
+        Observation observation = findRecentObservation(voterId, nowNanos);
+        if (observation == null) {
+            return false;
+        }
+        Long startNanos = observation.startNanosByUnavailableId().get(peerId);
+        return startNanos != null && observation.receivedNanos() - startNanos >= MIN_BROKEN_LINK_NANOS;
+    }
+
+    private @Nullable Observation findRecentObservation(long voterId, long nowNanos) {
         Observation observation = observationsByVoterId.get(voterId);
         return observation == null || nowNanos - observation.receivedNanos() > MAX_REPORT_AGE_NANOS
                 ? null
-                : observation.unavailableIds();
+                : observation;
     }
 }

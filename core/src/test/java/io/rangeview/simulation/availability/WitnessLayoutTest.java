@@ -45,6 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One range with three replicas and two witnesses, on seven nodes. The replica in slot 0 leads at first, and voters 3 and 4 are the witnesses. */
 final class WitnessLayoutTest {
@@ -291,6 +292,22 @@ final class WitnessLayoutTest {
         assertThat(isSuccessful(cluster, startUpdate(voters.get(3))))
                 .as("write beside a broken link")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 1300, 1600, 1900, 2200})
+    void shortPauseOfASecondReplicaStartsNoCopy(int pauseMillis) {
+        List<Long> replicaIds = getPlacement().replicas();
+        voters.get(2).retire();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        voters.get(1).getProcess().pause();
+        cluster.runFor(Duration.ofMillis(pauseMillis));
+        voters.get(1).getProcess().resume();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(getPlacement().replicas()).as("replicas before the timeout").isEqualTo(replicaIds);
+        assertThat(getPlacement().move()).isNull();
     }
 
     @Test
