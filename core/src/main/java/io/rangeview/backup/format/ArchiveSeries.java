@@ -21,7 +21,7 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds, List<Loss
         this(backupName, rounds, List.of());
     }
 
-    /** The name of a file which states that a check has found the round {@code roundNumber} to be the first that lacks a segment of {@code range}. */
+    /** The name of a file which states that a check has found the round {@code roundNumber} to be the first that lacks one of the {@link SeriesFiles} of {@code range}. */
     public record LossMarker(long roundNumber, int range) {
         public String getFileName(String backupName) {
             return getDirectory(backupName) + "/" + roundNumber + "-" + range + ".lost";
@@ -47,7 +47,7 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds, List<Loss
      */
     public record Round(List<ArchiveCursor> cursors, long roleVersion) {
         /** Returns whether {@code fileNames}, the listing of the range's directory, has all its segments up to this round. */
-        public boolean hasSegments(String backupName, int range, Set<String> fileNames) {
+        boolean hasSegments(String backupName, int range, Set<String> fileNames) {
             try {
                 var _ = cursors.get(range).lastSegment().listChain(getRangeDirectory(backupName, range), fileNames);
                 return true;
@@ -99,7 +99,7 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds, List<Loss
                                 .toList()));
     }
 
-    /** Returns this series up to its first marked round whose segment is still absent. So the rounds return with that file. */
+    /** Returns this series up to its first marked round whose file is still absent. So the rounds return with that file. */
     public CompletableFuture<ArchiveSeries> excludeIncompleteRounds(BackupStorage storage, String location) {
         if (lossMarkers.isEmpty()) {
             return CompletableFuture.completedFuture(this);
@@ -115,12 +115,24 @@ public record ArchiveSeries(String backupName, List<RoundName> rounds, List<Loss
         String name = rounds.get(earlierRounds.size()).getFileName(backupName);
         return storage.readFile(location, name)
                 .thenCombine(
-                        storage.listFiles(location, getRangeDirectory(backupName, marker.range())),
-                        (file, sizesByName) -> BackupFile.decodeJson(name, file, Round.class)
-                                .hasSegments(backupName, marker.range(), sizesByName.keySet()))
+                        listRangeFiles(storage, location, marker.range()),
+                        (file, rangeFiles) ->
+                                rangeFiles.findIncompleteDirectory(BackupFile.decodeJson(name, file, Round.class))
+                                        == null)
                 .thenCompose(isIntact -> isIntact
                         ? remainingSeries.excludeIncompleteRounds(storage, location)
                         : CompletableFuture.completedFuture(new ArchiveSeries(backupName, earlierRounds)));
+    }
+
+    private CompletableFuture<SeriesFiles> listRangeFiles(BackupStorage storage, String location, int range) {
+        String name = Manifest.getFileName(backupName);
+        return storage.readFile(location, name)
+                .thenApply(file -> BackupFile.decodeJson(name, file, Manifest.class)
+                        .ranges()
+                        .get(range))
+                .thenCompose(image -> storage.listFiles(location, getDirectory(backupName))
+                        .thenCompose(sizesByName -> SeriesFiles.listFiles(
+                                storage, location, backupName, range, image, sizesByName.keySet())));
     }
 
     /** Of the rounds that cover {@code timeMicros} like all later ones, returns that with the lowest end, or null. Ends can fall, as the cluster time

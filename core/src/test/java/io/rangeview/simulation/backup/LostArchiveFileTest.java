@@ -12,8 +12,12 @@ import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The location loses a file of the archive, which continues. */
 final class LostArchiveFileTest {
@@ -93,19 +97,32 @@ final class LostArchiveFileTest {
                 .isNull();
     }
 
-    @Test
-    @ExpectedFailure(message = "[backups after the loss]")
-    void lostFileOfTheBackupCausesAnotherBackup() {
+    @ParameterizedTest
+    @ValueSource(strings = {".rows", ".roles"})
+    void lostFileOfTheBackupCausesAnotherBackup(String suffix) {
         cluster.writeRows(cluster.getMachine(0), 20, 1, 10);
         ArchiveFixtures.startArchive(cluster);
-        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".rows")))
+        long lostMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        Map<String, byte[]> lostFiles = new HashMap<>(BackupFixtures.getFiles(cluster));
+        lostFiles.keySet().removeIf(name -> !name.endsWith(suffix));
+        assertThat(BackupFixtures.getFiles(cluster).keySet().removeAll(lostFiles.keySet()))
                 .isTrue();
 
         cluster.runFor(Duration.ofMinutes(5));
 
         assertThat(ArchiveFixtures.listBackupNames(cluster))
                 .as("backups after the loss")
-                .hasSizeGreaterThan(1);
+                .hasSize(2);
+        assertThat(listIntactRounds().findRound(lostMicros)).isNull();
+        long laterMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        assertThat(ArchiveFixtures.runRestore(cluster, laterMicros, "copy").failure())
+                .isNull();
+
+        BackupFixtures.getFiles(cluster).putAll(lostFiles);
+
+        assertThat(listIntactRounds().findRound(lostMicros)).isNotNull();
     }
 
     private ArchiveSeries listIntactRounds() {
