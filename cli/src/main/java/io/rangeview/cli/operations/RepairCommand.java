@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         name = "repair",
         description = {
             "Find and fix drift in base and view rows, and wait.",
-            "The counts include drift that the cluster fixed by itself since the previous repair."
+            "A repair of all views also counts drift that the cluster fixed by itself since the previous one."
         })
 public final class RepairCommand extends JobStartingCommand {
     /** The JSON result. All three drift fields are counts. */

@@ -95,7 +95,7 @@ record JobScheduler(MetadataDraft draft) {
 
     void endJob(Job job, JobState state, @Nullable String failure) {
         JobTotals totals = job.getTotals();
-        if (state == JobState.DONE && job.getKind() == JobKind.REPAIR && !job.isAutomatic()) {
+        if (state == JobState.DONE && reportsClusterDrift(job)) {
             totals = totals.add(draft.unreportedDrift);
             if (!job.specification().isDryRun()) {
                 draft.unreportedDrift = JobTotals.ZERO;
@@ -152,6 +152,15 @@ record JobScheduler(MetadataDraft draft) {
                 replaceJob(job.withProgress(nodeId, progress.withFinished(false)));
             }
         }
+    }
+
+    /** The unreported drift names no table, so a repair that omits a view leaves it to the next repair of all views. */
+    private boolean reportsClusterDrift(Job job) {
+        return job.getKind() == JobKind.REPAIR
+                && !job.isAutomatic()
+                && (draft.schema.getViews().stream()
+                                .allMatch(view -> job.specification().containsView(view.id()))
+                        || draft.formatVersion < MetadataEntry.getFormatVersion(FeatureVersions.CORRECTED_APPLY));
     }
 
     /** The history is how the cluster knows that an empty directory has held its backups. */

@@ -15,7 +15,6 @@ import io.rangeview.simulation.backup.BackupFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The status page shows the totals of a repair as the drift that it has fixed. */
@@ -26,7 +25,6 @@ final class RepairTotalsTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
 
     @Test
-    @ExpectedFailure(message = "[drifted segments of the intact view]")
     void repairOfOneViewCountsNoDriftOfAnother() {
         Machine machine = cluster.getMachine(0);
         cluster.createView(DRIVER_VIEW);
@@ -44,5 +42,10 @@ final class RepairTotalsTest {
         assertThat(cluster.runJob(JobKind.REPAIR, INTACT_VIEW.id()).getTotals().driftedSegmentCount())
                 .as("drifted segments of the intact view")
                 .isZero();
+        assertThat(cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS)
+                        .getTotals()
+                        .driftedSegmentCount())
+                .as("drifted segments of all views")
+                .isOne();
     }
 }
