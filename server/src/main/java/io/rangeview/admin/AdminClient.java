@@ -70,7 +70,15 @@ public final class AdminClient {
     }
 
     public UndropResponse undropTables(UndropRequest request) {
-        return sendRequest("POST", "/v1/undrop", request, UndropResponse.class);
+        try {
+            return sendRequest("POST", "/v1/undrop", request, UndropResponse.class);
+        } catch (AdminException failure) {
+            if (failure.getStatusCode() != AdminException.NO_RESPONSE
+                    || failure.getCause() instanceof ConnectException) {
+                throw failure;
+            }
+            throw new AdminException(failure.getMessage() + "; " + request.describeUnknownOutcome(), failure);
+        }
     }
 
     public UndropResponse releaseRetainedTables(UndropRequest request) {

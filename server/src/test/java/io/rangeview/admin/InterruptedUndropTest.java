@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** The node closes the connection without a response, so the swap of the tables may have taken effect. */
 final class InterruptedUndropTest {
     @Test
-    @ExpectedFailure(message = "[error of the undrop]")
     void errorMentionsTheDisplacedTable() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         server.createContext("/v1/undrop", HttpExchange::close);

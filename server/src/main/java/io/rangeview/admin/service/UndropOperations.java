@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Lists, brings back and releases the rows of dropped and truncated tables. Instance methods block. */
@@ -51,10 +50,11 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
         }
         BackupOperations.checkTargetTable(table, request.targetTable());
         var undrop = new Undrop(node.getDatabase(), MetadataAccess.ORIGIN.orElse(CommandOrigin.INTERNAL));
-        Undrop.Result result = awaitChange(
+        Undrop.Result result = BackupOperations.awaitStep(
                 table == null
                         ? undrop.undropKeyspace(requireNonNull(request.keyspace()))
-                        : undrop.undropTable(table, requireNonNullElse(request.targetTable(), table)));
+                        : undrop.undropTable(table, requireNonNullElse(request.targetTable(), table)),
+                "the schema change was not confirmed in time; " + request.describeUnknownOutcome());
         return new UndropResponse(
                 result.tables(), listBuildJobIds(result.tables()), result.displacedTable(), result.renamedTypes());
     }
@@ -76,10 +76,12 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
                 TruncationBarrier.awaitTruncations(node.getDatabase(), tables),
                 "nothing was released, because a change stream does not show the TRUNCATE in every range yet");
         Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
-        awaitChange(node.getDatabase()
-                .changeSchema(
-                        schema -> Removals.releaseTables(schema, tableIds),
-                        MetadataAccess.ORIGIN.orElse(CommandOrigin.INTERNAL)));
+        BackupOperations.awaitStep(
+                node.getDatabase()
+                        .changeSchema(
+                                schema -> Removals.releaseTables(schema, tableIds),
+                                MetadataAccess.ORIGIN.orElse(CommandOrigin.INTERNAL)),
+                "the schema change was not confirmed in time; it may still take effect");
         return new UndropResponse(
                 tables.stream().map(Table::getQualifiedName).distinct().toList(), List.of(), null, List.of());
     }
@@ -96,10 +98,5 @@ record UndropOperations(AdministeredNode node, MetadataAccess metadataAccess) {
                         && viewIds.contains(job.specification().viewId()))
                 .map(Job::id)
                 .toList();
-    }
-
-    private static <T> T awaitChange(CompletableFuture<T> change) {
-        return BackupOperations.awaitStep(
-                change, "the schema change was not confirmed in time; it may still take effect");
     }
 }
