@@ -116,11 +116,22 @@ public record NodeStatus(
      * @param totalBytes its size, or 0 if that is unknown
      * @param writableBytes what client writes may still add; negative below the reserve
      * @param bulkBytes likewise for copies, builds and restores
+     * @param usedInodePercent 0 if the volume reports no limit, and in release 0.4.0
      */
     public record DiskState(
-            long totalBytes, long writableBytes, long bulkBytes, DiskLevel level, boolean hasIncompleteSalvage) {
+            long totalBytes,
+            long writableBytes,
+            long bulkBytes,
+            DiskLevel level,
+            boolean hasIncompleteSalvage,
+            int usedInodePercent) {
         public static final DiskState UNKNOWN = new DiskState(
                 0, DiskUsage.UNLIMITED.freeBytes(), DiskUsage.UNLIMITED.freeBytes(), DiskLevel.NORMAL, false);
+
+        public DiskState(
+                long totalBytes, long writableBytes, long bulkBytes, DiskLevel level, boolean hasIncompleteSalvage) {
+            this(totalBytes, writableBytes, bulkBytes, level, hasIncompleteSalvage, 0);
+        }
     }
 
     /**

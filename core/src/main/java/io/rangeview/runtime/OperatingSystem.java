@@ -22,6 +22,15 @@ public final class OperatingSystem {
     private static final @Nullable MethodHandle STATVFS =
             isLinux() ? findFunction("statvfs", ValueLayout.ADDRESS, ValueLayout.ADDRESS) : null;
 
+    /** The inodes of one volume. */
+    public record InodeUsage(long totalCount, long freeCount) {
+        static final InodeUsage UNLIMITED = new InodeUsage(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        public int computeUsedPercent() {
+            return (int) (100.0 * (totalCount - freeCount) / totalCount);
+        }
+    }
+
     private OperatingSystem() {}
 
     public static boolean isLinux() {
@@ -42,19 +51,20 @@ public final class OperatingSystem {
         }
     }
 
-    /** Returns the free inodes of the volume of {@code path}, or {@link Long#MAX_VALUE} if it reports no limit. */
-    public static long readFreeInodeCount(Path path) {
+    /** Returns the inodes of the volume of {@code path}. Both counts are {@link Long#MAX_VALUE} if it reports no limit. */
+    public static InodeUsage readInodeUsage(Path path) {
         if (STATVFS == null) {
-            return Long.MAX_VALUE;
+            return InodeUsage.UNLIMITED;
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment result = arena.allocate(ValueLayout.JAVA_LONG, STATVFS_WORD_COUNT);
             int status = (int) STATVFS.invokeExact(arena.allocateFrom(path.toString()), result);
             long freeCount = result.getAtIndex(ValueLayout.JAVA_LONG, FREE_INODES_INDEX);
+            long totalCount = result.getAtIndex(ValueLayout.JAVA_LONG, TOTAL_INODES_INDEX);
             // Btrfs reports no total, and CephFS reports -1 as the free count.
-            return status != 0 || result.getAtIndex(ValueLayout.JAVA_LONG, TOTAL_INODES_INDEX) == 0 || freeCount < 0
-                    ? Long.MAX_VALUE
-                    : freeCount;
+            return status != 0 || totalCount == 0 || freeCount < 0
+                    ? InodeUsage.UNLIMITED
+                    : new InodeUsage(totalCount, freeCount);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call statvfs for " + path, failure);
         }

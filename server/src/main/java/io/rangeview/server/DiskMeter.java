@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.server.directory.StartReserve;
 import io.rangeview.server.directory.StoreRecovery;
 import io.rangeview.storage.space.DiskPriority;
@@ -25,6 +26,7 @@ final class DiskMeter implements AutoCloseable {
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-meter").daemon().factory());
     private volatile long freeBytes;
+    private volatile int usedInodePercent;
 
     /** Blocks on the file system. */
     DiskMeter(Path dataDirectory, LongSupplier freeBytesSupplier) {
@@ -53,12 +55,14 @@ final class DiskMeter implements AutoCloseable {
                 reservations.getAvailableBytes(DiskPriority.WRITE),
                 reservations.getAvailableBytes(DiskPriority.BULK),
                 reservations.getLevel(),
-                reservations.hasIncompleteSalvage());
+                reservations.hasIncompleteSalvage(),
+                usedInodePercent);
     }
 
     /** Blocks on the file system. */
     void measureVolume() {
         freeBytes = freeBytesSupplier.getAsLong();
+        usedInodePercent = OperatingSystem.readInodeUsage(dataDirectory).computeUsedPercent();
         reservations.setVolumeBytes(dataDirectory.toFile().getTotalSpace());
         reservations.setIncompleteSalvage(new StoreRecovery(dataDirectory).hasIncompleteSalvage());
     }

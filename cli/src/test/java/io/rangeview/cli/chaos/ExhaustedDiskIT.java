@@ -79,7 +79,6 @@ class ExhaustedDiskIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[hints]")
     void hintsAtAVolumeWithFewFreeInodes() throws Exception {
         Path otherDirectory = Files.createDirectory(node.getDataDirectory().resolve("other"));
         for (int number = 0; number < 10_000; number++) {

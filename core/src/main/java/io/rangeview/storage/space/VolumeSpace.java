@@ -12,7 +12,7 @@ public final class VolumeSpace {
 
     /** Returns the bytes that new files in {@code directory} can take. A volume that is nearly out of inodes counts as full. */
     public static long readUsableBytes(Path directory) {
-        return OperatingSystem.readFreeInodeCount(directory) < MIN_FREE_INODE_COUNT
+        return OperatingSystem.readInodeUsage(directory).freeCount() < MIN_FREE_INODE_COUNT
                 ? 0
                 : directory.toFile().getUsableSpace();
     }

@@ -103,6 +103,10 @@ public final class ClusterHints {
             hints.add("memory is " + process.memoryBytes() / MEBIBYTE + "m, but the container or machine has only "
                     + process.memoryLimitBytes() / MEBIBYTE + "m, so the kernel may kill the node");
         }
+        if (process.disk().usedInodePercent() >= 100 * DISK_WARNING_FRACTION) {
+            hints.add(process.disk().usedInodePercent()
+                    + "% of the inodes of the data volume are in use; without free ones, the disk counts as full");
+        }
         Instant expiry = Instant.ofEpochMilli(process.certificateExpiryMillis());
         if (process.certificateExpiryMillis() != 0 && expiry.isBefore(now.plus(CERTIFICATE_WARNING_PERIOD))) {
             hints.add("the certificate is valid only until " + expiry);
