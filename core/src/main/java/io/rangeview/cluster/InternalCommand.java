@@ -1,5 +1,6 @@
 package io.rangeview.cluster;
 
+import io.rangeview.cluster.role.MissedRevocation;
 import java.util.List;
 
 /**
@@ -38,4 +39,7 @@ public sealed interface InternalCommand extends MetadataCommand {
 
     /** Reports that the data directory of a member refuses builds without {@code featureVersion}. */
     record ConfirmDirectoryMark(long nodeId, int featureVersion) implements InternalCommand {}
+
+    /** Commits the revocations that a survivor had stored and the recovery of the metadata lacked. It needs feature version 7. */
+    record ApplyMissedRevocations(List<MissedRevocation> revocations) implements InternalCommand {}
 }

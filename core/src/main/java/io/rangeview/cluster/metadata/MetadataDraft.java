@@ -33,6 +33,10 @@ final class MetadataDraft {
     Schema schema;
     List<Job> jobs;
     List<Role> roles;
+
+    /** The role version rises if {@code roles} allow less than these. */
+    List<Role> baselineRoles;
+
     List<RemovedNode> removedNodes;
     JobTotals unreportedDrift;
     FeatureState features;
@@ -70,6 +74,7 @@ final class MetadataDraft {
         schema = original.schema();
         jobs = original.jobs();
         roles = original.roles();
+        baselineRoles = roles;
         removedNodes = original.removedNodes();
         unreportedDrift = original.unreportedDrift();
         // A founder that has lost its metadata file learns the cluster's first version from the log that it replays.
@@ -139,8 +144,8 @@ final class MetadataDraft {
 
     private boolean isRoleChangeCounted(ClusterMetadata metadata) {
         return original.features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
-                && !metadata.roles().equals(original.roles())
-                && original.roles().stream().anyMatch(role -> !keepsAccess(role, metadata.findRole(role.name())));
+                && !metadata.roles().equals(baselineRoles)
+                && baselineRoles.stream().anyMatch(role -> !keepsAccess(role, metadata.findRole(role.name())));
     }
 
     /** Returns whether {@code newRole} differs from {@code oldRole} only by further grants. */

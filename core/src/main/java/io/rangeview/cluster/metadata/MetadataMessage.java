@@ -2,6 +2,7 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.Checksums;
 import io.rangeview.codec.DecodingException;
@@ -62,13 +63,16 @@ sealed interface MetadataMessage extends ProtobufMessage {
      *
      * @param update null if the request had the same {@code rolesHash}
      * @param releasedNodeIds the removed nodes that have released their leases, which a restarted node no longer knows
+     * @param epoch of the sender's metadata; 0 from release 0.4.0
      */
     record LeaseGrant(
             long durationNanos,
             long version,
             long rolesHash,
             @Nullable RoleUpdate update,
-            List<Long> releasedNodeIds) implements ProtobufMessage {}
+            List<Long> releasedNodeIds,
+            int epoch)
+            implements ProtobufMessage {}
 
     /** All roles of the metadata version of a {@link LeaseGrant}. */
     record RoleUpdate(List<Role> roles) implements ProtobufMessage {}
@@ -87,4 +91,11 @@ sealed interface MetadataMessage extends ProtobufMessage {
      */
     record VersionReport(long durableVersion, long rolesVersion, long remainingLeaseNanos, long removedNodeLeaseNanos)
             implements ProtobufMessage {}
+
+    /** The revocations that the recovery of {@code epoch} lacks. It needs feature version 7. */
+    @OneofField(7)
+    record RevocationReport(int epoch, List<MissedRevocation> revocations) implements MetadataMessage {}
+
+    /** Answers a {@link RevocationReport} that is on the sender's disk. */
+    record RevocationReceipt() implements ProtobufMessage {}
 }

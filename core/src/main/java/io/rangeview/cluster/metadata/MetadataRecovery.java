@@ -10,6 +10,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Membership;
 import io.rangeview.schema.Schema;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The operator's override for a metadata group that lost its majority for good. It runs on the metadata file of one
  * stopped survivor, which should be the one with the highest version. Changes that this survivor had not stored are
  * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state, unless they
- * know a later schema, range map or change of a role.
+ * know a later schema, range map or change of a role. Such a node gives the others its revocations, and stops.
  */
 public final class MetadataRecovery {
     /** Added to versions once per epoch, so that they exceed any that lost changes or a replaced recovery used. */
@@ -98,11 +99,16 @@ public final class MetadataRecovery {
                 state.statementHistory(),
                 state.roleHistory(),
                 point.roleVersion());
+        boolean hasRoleVersion = snapshot.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
         file.write(new MetadataSnapshot(
                         epoch,
                         new AppliedPosition(old.index(), old.term(), membership),
                         recovered,
-                        snapshot.recoveryHistory().withRecovery(snapshot.epoch(), point))
+                        snapshot.recoveryHistory()
+                                .withRecovery(new RecoveryHistory.Recovery(
+                                        snapshot.epoch(),
+                                        point,
+                                        hasRoleVersion ? snapshot.getMetadata().roles() : List.of())))
                 .toBytes());
     }
 

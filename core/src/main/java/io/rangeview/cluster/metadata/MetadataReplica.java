@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.raft.AppliedPosition;
@@ -45,6 +46,7 @@ final class MetadataReplica implements StateMachine {
     private final DurableFile file;
     private final RangeSchemaSource rangeSchemas;
     private final VersionSupport versionSupport;
+    private final RevocationSender revocationSender;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final VoterObservations voterObservations = new VoterObservations();
     private final AdoptedEpoch adoptedEpoch = new AdoptedEpoch();
@@ -70,12 +72,14 @@ final class MetadataReplica implements StateMachine {
             RaftHost raftHost,
             DurableFile file,
             RangeSchemaSource rangeSchemas,
-            VersionSupport versionSupport) {
+            VersionSupport versionSupport,
+            RevocationSender revocationSender) {
         this.runtime = runtime;
         this.raftHost = raftHost;
         this.file = file;
         this.rangeSchemas = rangeSchemas;
         this.versionSupport = versionSupport;
+        this.revocationSender = revocationSender;
         byte[] content = file.read();
         if (content != null) {
             durableBytes = content;
@@ -187,15 +191,47 @@ final class MetadataReplica implements StateMachine {
         runtime.backgroundWorkers()
                 .submit(() -> MetadataRecovery.findRecoveryPoint(localSnapshot.state(), rangeSchemas), localPoint -> {
                     if (RecoveryHistory.hasChangeOnOtherBranch(localSnapshot, localPoint, snapshot)) {
-                        throw new OutdatedRecoveryException(
-                                localSnapshot.recoveryHistory().findBranchPoint(snapshot), recoveredPoint, localPoint);
+                        refuseRecovery(
+                                localSnapshot,
+                                snapshot,
+                                new OutdatedRecoveryException(
+                                        localSnapshot.recoveryHistory().findBranchPoint(snapshot),
+                                        recoveredPoint,
+                                        localPoint));
+                    } else if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
+                        refuseRecovery(
+                                localSnapshot, snapshot, new OutdatedRecoveryException(recoveredPoint, localPoint));
+                    } else {
+                        isCheckingRecovery = false;
+                        installIfNewer(snapshot);
                     }
-                    if (revertsOverride || !recoveredPoint.includesChangesOf(localPoint)) {
-                        throw new OutdatedRecoveryException(recoveredPoint, localPoint);
-                    }
-                    isCheckingRecovery = false;
-                    installIfNewer(snapshot);
                 });
+    }
+
+    private void refuseRecovery(MetadataSnapshot local, MetadataSnapshot recovered, OutdatedRecoveryException cause) {
+        var report = new MetadataMessage.RevocationReport(
+                recovered.epoch(), RecoveryHistory.listMissedRevocations(local, recovered));
+        revocationSender.sendReport(report, () -> {
+            throw cause;
+        });
+    }
+
+    /** Starts to store the revocations of {@code report} if it is for this epoch, and returns whether the durable state has them. */
+    boolean storeRevocations(MetadataMessage.RevocationReport report) {
+        if (applied == null || applied.epoch() != report.epoch()) {
+            return false;
+        }
+        applied = applied.withPendingRevocations(report.revocations());
+        writeState();
+        return durable != null
+                && durable.epoch() == report.epoch()
+                && durable.withPendingRevocations(report.revocations())
+                        .recoveryHistory()
+                        .equals(durable.recoveryHistory());
+    }
+
+    List<MissedRevocation> getPendingRevocations() {
+        return applied == null ? List.of() : applied.recoveryHistory().pendingRevocations();
     }
 
     private boolean hasLogDroppedEntries() {
@@ -212,7 +248,7 @@ final class MetadataReplica implements StateMachine {
                 return;
             }
         }
-        applied = snapshot;
+        applied = snapshot.withPendingRevocations(getPendingRevocations());
         isInstalling = true;
         writeState();
     }

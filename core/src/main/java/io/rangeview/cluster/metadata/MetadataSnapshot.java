@@ -1,6 +1,7 @@
 package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -17,7 +18,7 @@ import java.util.List;
  *
  * <p>Encoding: {@code [formatVersion:1][epoch:varint][index:varint][term:varint][membership bytes][state JSON bytes]},
  * without the range map, which follows as {@link RangeMapCodec} writes it. Format version 2 ends with
- * the {@link RecoveryHistory}, and is written only if that is not empty. Format version 3 adds its role versions.
+ * the {@link RecoveryHistory}, and is written only if that is not empty. Format version 3 adds its role versions, roles and revocations.
  *
  * @param epoch starts at 0; only {@link MetadataRecovery} raises it
  */
@@ -51,7 +52,7 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
 
     @Override
     public void writeTo(ByteWriter writer) {
-        int recoveredFormatVersion = recoveryHistory.hasRoleVersions() ? ROLE_FORMAT_VERSION : RECOVERED_FORMAT_VERSION;
+        int recoveredFormatVersion = recoveryHistory.hasRoles() ? ROLE_FORMAT_VERSION : RECOVERED_FORMAT_VERSION;
         writer.writeByte(recoveryHistory.isEmpty() ? FORMAT_VERSION : recoveredFormatVersion)
                 .writeVarLong(epoch);
         Memberships.writePosition(position, writer);
@@ -74,6 +75,14 @@ record MetadataSnapshot(int epoch, AppliedPosition position, MetadataState state
         boolean isCommand = entry.type() == EntryType.COMMAND;
         MetadataState next =
                 isCommand ? state.applyEntry(MetadataEntry.readFrom(new ByteReader(entry.payload()))) : state;
-        return new MetadataSnapshot(epoch, position.advance(entry), next, recoveryHistory);
+        return new MetadataSnapshot(epoch, position.advance(entry), next, recoveryHistory)
+                .withPendingRevocations(List.of());
+    }
+
+    /** Returns this instance if that changes nothing. See {@link RecoveryHistory#withPendingRevocations}. */
+    MetadataSnapshot withPendingRevocations(List<MissedRevocation> revocations) {
+        RecoveryHistory history = recoveryHistory.withPendingRevocations(
+                revocations, getMetadata().roles());
+        return history.equals(recoveryHistory) ? this : new MetadataSnapshot(epoch, position, state, history);
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.InternalCommand.AdvanceMove;
+import io.rangeview.cluster.InternalCommand.ApplyMissedRevocations;
 import io.rangeview.cluster.InternalCommand.AssignRanges;
 import io.rangeview.cluster.InternalCommand.CancelMove;
 import io.rangeview.cluster.InternalCommand.CompleteRemoval;
@@ -63,7 +64,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastBackgroundRepairMillis Unix time of the last background repair's start, or of the first range map
  * @param statementHistory null until a statement is recorded
  * @param roleHistory null unless an archive job is unfinished
- * @param roleVersion the number of entries of feature version 7 or later that dropped or altered a role, or removed a grant
+ * @param roleVersion the number of entries of feature version 7 or later that dropped or altered a role, or removed a grant, without {@link ApplyMissedRevocations}
  */
 record MetadataState(
         ClusterMetadata metadata,
@@ -197,6 +198,7 @@ record MetadataState(
             case GrantPermission grant -> roles.grantPermission(grant);
             case RevokePermission revoke -> roles.revokePermission(revoke);
             case RevokePermissions revoke -> roles.revokePermissions(revoke);
+            case ApplyMissedRevocations missed -> roles.applyMissedRevocations(missed.revocations());
         };
     }
 

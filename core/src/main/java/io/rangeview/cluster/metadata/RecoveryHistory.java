@@ -1,46 +1,93 @@
 package io.rangeview.cluster.metadata;
 
+import io.rangeview.cluster.role.MissedRevocation;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.codec.Json;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The recoveries that led to one epoch of the metadata, oldest first. It lacks those of release 0.2.0 and earlier. */
-record RecoveryHistory(List<Recovery> recoveries) {
-    static final RecoveryHistory EMPTY = new RecoveryHistory(List.of());
+/**
+ * The recoveries that led to one epoch of the metadata, oldest first. It lacks those of release 0.2.0 and earlier.
+ *
+ * @param pendingRevocations reported by another survivor, and not committed yet. They are outside the replicated state, because a recovered
+ *     group can commit nothing until an operator confirms its disks
+ */
+record RecoveryHistory(List<Recovery> recoveries, List<MissedRevocation> pendingRevocations) {
+    static final RecoveryHistory EMPTY = new RecoveryHistory(List.of(), List.of());
 
-    /** A recovery kept the changes of {@code previousEpoch} up to {@code point}. */
-    record Recovery(int previousEpoch, RecoveryPoint point) {}
+    /**
+     * A recovery kept the changes of {@code previousEpoch} up to {@code point}.
+     *
+     * @param roles those at {@code point}; empty before feature version 7
+     */
+    record Recovery(int previousEpoch, RecoveryPoint point, List<Role> roles) {}
 
-    static RecoveryHistory readFrom(ByteReader reader, boolean hasRoleVersions) {
-        return new RecoveryHistory(reader.readList(input -> new Recovery(
+    static RecoveryHistory readFrom(ByteReader reader, boolean hasRoles) {
+        List<Recovery> recoveries = reader.readList(input -> new Recovery(
                 input.readVarInt(),
-                new RecoveryPoint(
-                        input.readVarLong(), input.readVarLong(), hasRoleVersions ? input.readVarLong() : 0))));
+                new RecoveryPoint(input.readVarLong(), input.readVarLong(), hasRoles ? input.readVarLong() : 0),
+                hasRoles ? List.of(Json.decode(input.readBytes(), Role[].class)) : List.of()));
+        return new RecoveryHistory(
+                recoveries, hasRoles ? List.of(Json.decode(reader.readBytes(), MissedRevocation[].class)) : List.of());
     }
 
     void writeTo(ByteWriter writer) {
-        boolean hasRoleVersions = hasRoleVersions();
+        boolean hasRoles = hasRoles();
         writer.writeList(recoveries, (recovery, output) -> {
             output.writeVarLong(recovery.previousEpoch())
                     .writeVarLong(recovery.point().schemaVersion())
                     .writeVarLong(recovery.point().rangeMapVersion());
-            if (hasRoleVersions) {
-                output.writeVarLong(recovery.point().roleVersion());
+            if (hasRoles) {
+                output.writeVarLong(recovery.point().roleVersion()).writeBytes(Json.encode(recovery.roles()));
             }
         });
+        if (hasRoles) {
+            writer.writeBytes(Json.encode(pendingRevocations));
+        }
     }
 
-    /** Returns whether the encoding has the role versions. Only feature version 7 raises those. */
-    boolean hasRoleVersions() {
-        return recoveries.stream().anyMatch(recovery -> recovery.point().roleVersion() > 0);
+    /** Returns whether the encoding has the role versions, roles and revocations. Only feature version 7 sets those. */
+    boolean hasRoles() {
+        return !pendingRevocations.isEmpty()
+                || recoveries.stream()
+                        .anyMatch(recovery -> recovery.point().roleVersion() > 0
+                                || !recovery.roles().isEmpty());
     }
 
     boolean isEmpty() {
         return recoveries.isEmpty();
     }
 
-    RecoveryHistory withRecovery(int previousEpoch, RecoveryPoint point) {
-        return new RecoveryHistory(MetadataDraft.append(recoveries, new Recovery(previousEpoch, point)));
+    RecoveryHistory withRecovery(Recovery recovery) {
+        return new RecoveryHistory(MetadataDraft.append(recoveries, recovery), pendingRevocations);
+    }
+
+    /** Returns this history with those of its pending revocations and of {@code revocations} that {@code roles} lack. */
+    RecoveryHistory withPendingRevocations(List<MissedRevocation> revocations, List<Role> roles) {
+        return new RecoveryHistory(
+                recoveries,
+                Stream.concat(pendingRevocations.stream(), revocations.stream())
+                        .distinct()
+                        .filter(revocation -> revocation.changesRoles(roles))
+                        .toList());
+    }
+
+    /** Returns the revocations that {@code local} has stored since its history left that of {@code other}, which must have a recovery. */
+    static List<MissedRevocation> listMissedRevocations(MetadataSnapshot local, MetadataSnapshot other) {
+        Recovery branch = other.recoveryHistory().findBranch(local);
+        if (isOnOtherBranch(local, other)) {
+            // Both start from one log. The local roles follow from the other point only if that is the earlier one.
+            Recovery localBranch = local.recoveryHistory().findBranch(other);
+            branch = branch.point().roleVersion() < localBranch.point().roleVersion() ? branch : localBranch;
+        }
+        return local.state().roleVersion() > branch.point().roleVersion()
+                        && other.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
+                ? MissedRevocation.listRevocations(
+                        branch.roles(), local.getMetadata().roles())
+                : List.of();
     }
 
     /**
@@ -48,12 +95,15 @@ record RecoveryHistory(List<Recovery> recoveries) {
      * that {@code local} never had, so they say nothing about its own.
      */
     RecoveryPoint findBranchPoint(MetadataSnapshot local) {
+        return findBranch(local).point();
+    }
+
+    private Recovery findBranch(MetadataSnapshot local) {
         return recoveries.reversed().stream()
                 .filter(recovery -> recovery.previousEpoch() == local.epoch()
                         || local.recoveryHistory().containsEpoch(recovery.previousEpoch()))
                 .findFirst()
-                .orElseGet(recoveries::getFirst)
-                .point();
+                .orElseGet(recoveries::getFirst);
     }
 
     /**
@@ -62,7 +112,7 @@ record RecoveryHistory(List<Recovery> recoveries) {
      * because the planner cancels moves without an operator.
      */
     static boolean hasChangeOnOtherBranch(MetadataSnapshot local, RecoveryPoint localPoint, MetadataSnapshot other) {
-        if (local.recoveryHistory().isEmpty() || other.recoveryHistory().containsEpoch(local.epoch())) {
+        if (!isOnOtherBranch(local, other)) {
             return false;
         }
         RecoveryPoint branchPoint = local.recoveryHistory().findBranchPoint(other);
@@ -70,6 +120,10 @@ record RecoveryHistory(List<Recovery> recoveries) {
                 || localPoint.roleVersion() > branchPoint.roleVersion()
                 || (localPoint.rangeMapVersion() > branchPoint.rangeMapVersion()
                         && MetadataRecovery.hasLaterVoters(local.getMetadata(), other.getMetadata()));
+    }
+
+    private static boolean isOnOtherBranch(MetadataSnapshot local, MetadataSnapshot other) {
+        return !local.recoveryHistory().isEmpty() && !other.recoveryHistory().containsEpoch(local.epoch());
     }
 
     private boolean containsEpoch(int epoch) {

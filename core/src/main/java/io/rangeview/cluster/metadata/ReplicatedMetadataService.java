@@ -2,12 +2,14 @@ package io.rangeview.cluster.metadata;
 
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.ByteReader;
@@ -85,6 +87,7 @@ public final class ReplicatedMetadataService implements MetadataService {
     private volatile ClusterMetadata metadata;
     private volatile long leaderId;
     private boolean isUpgradeCommandPending;
+    private boolean isRoleCommandPending;
     private List<InetSocketAddress> announcedSeeds;
 
     /**
@@ -103,8 +106,14 @@ public final class ReplicatedMetadataService implements MetadataService {
         this.transport = transport;
         this.options = options;
         announcedSeeds = options.seeds().get();
-        replica = new MetadataReplica(runtime, raftHost, file, rangeSchemas, options.versionSupport());
         channel = new RpcChannel<>(runtime, transport, Channel.METADATA);
+        replica = new MetadataReplica(
+                runtime,
+                raftHost,
+                file,
+                rangeSchemas,
+                options.versionSupport(),
+                new RevocationSender(runtime, transport, channel));
         forwarder = new CommandForwarder(runtime, channel, replica);
         reader = new LinearizableReader(runtime, replica);
         reporter = new NodeReporter(runtime, transport, channel, options, replica, forwarder);
@@ -283,6 +292,11 @@ public final class ReplicatedMetadataService implements MetadataService {
                                 roleLease.getVersion(),
                                 roleLease.getRemainingGrantNanos(absentNodeId),
                                 roleLease.computeRemovedNodeGrantNanos()));
+            case MetadataMessage.RevocationReport report -> {
+                if (replica.storeRevocations(report)) {
+                    channel.sendResponse(caller, new MetadataMessage.RevocationReceipt());
+                }
+            }
             case MetadataMessage.DiskConfirmation _ -> {
                 LOGGER.info(
                         "An operator has confirmed through node {} that no reachable disk is an old copy", senderId);
@@ -297,6 +311,7 @@ public final class ReplicatedMetadataService implements MetadataService {
         roleLease.handleTick();
         stalenessBarrier.handleTick(metadata, leaderId == runtime.nodeId());
         submitUpgradeCommandIfDue();
+        submitRoleCommandIfDue();
         forwarder.handleTick();
         reader.advanceReads();
         reporter.sendReportIfDue();
@@ -317,6 +332,15 @@ public final class ReplicatedMetadataService implements MetadataService {
         if (command != null && !isUpgradeCommandPending) {
             isUpgradeCommandPending = true;
             forwarder.submitCommand(command, () -> isUpgradeCommandPending = false);
+        }
+    }
+
+    private void submitRoleCommandIfDue() {
+        List<MissedRevocation> revocations = replica.getPendingRevocations();
+        if (!revocations.isEmpty() && !isRoleCommandPending && leaderId != ShardRuntime.NO_NODE) {
+            isRoleCommandPending = true;
+            forwarder.submitCommand(
+                    new InternalCommand.ApplyMissedRevocations(revocations), () -> isRoleCommandPending = false);
         }
     }
 

@@ -7,6 +7,7 @@ import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseGrant;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseRequest;
 import io.rangeview.cluster.metadata.MetadataMessage.RoleUpdate;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.Json;
@@ -61,7 +62,8 @@ final class RoleLease {
     /** This node's lease, and its {@link ClusterClock#getWallOffsetMicros} when the grant arrived. */
     private record HeldGrant(long requestNanos, long endNanos, long wallOffsetMicros) {}
 
-    private record State(long version, List<Role> roles, long rolesHash) {}
+    /** @param effectiveRoles {@code roles} without the access of the pending revocations */
+    private record State(long version, List<Role> roles, long rolesHash, List<Role> effectiveRoles) {}
 
     /** The newest grant to one node. {@code requestNanos} is by the holder's clock, and {@code endNanos} by this node's. */
     private record IssuedGrant(long incarnation, long requestNanos, long endNanos) {}
@@ -76,6 +78,8 @@ final class RoleLease {
     private final Set<Long> releasedNodeIds = new TreeSet<>();
     private ClusterMetadata metadata;
     private @Nullable Membership membership;
+    private List<MissedRevocation> pendingRevocations = List.of();
+    private int epoch;
     private long durationNanos;
 
     /** Grants for requests from before the last decrease of {@code durationNanos} are ignored. */
@@ -85,7 +89,7 @@ final class RoleLease {
     private int requestCount;
     private long unconfirmedTickCount;
 
-    private volatile State state = new State(0, List.of(), hashRoles(List.of()));
+    private volatile State state = new State(0, List.of(), hashRoles(List.of()), List.of());
     private volatile HeldGrant heldGrant;
     private volatile boolean isOnlyVoter;
 
@@ -111,7 +115,7 @@ final class RoleLease {
     RoleSnapshot getRoles() {
         // The lease is read first and written last, so it never covers older roles than its grant carried.
         long remainingNanos = isOnlyVoter ? Long.MAX_VALUE : computeRemainingNanos(heldGrant);
-        List<Role> roles = state.roles();
+        List<Role> roles = state.effectiveRoles();
         return new RoleSnapshot(roles, roles.isEmpty() ? Long.MAX_VALUE : remainingNanos);
     }
 
@@ -162,6 +166,11 @@ final class RoleLease {
             }
             adoptRoles(metadata.version(), metadata.roles());
         }
+        if (!applied.recoveryHistory().pendingRevocations().equals(pendingRevocations)) {
+            pendingRevocations = applied.recoveryHistory().pendingRevocations();
+            setRoles(state.version(), state.roles());
+        }
+        epoch = applied.epoch();
         membership = applied.position().membership();
         isOnlyVoter = membership.hasMajority(nodeId -> nodeId == runtime.nodeId());
         completeWaiters();
@@ -215,7 +224,12 @@ final class RoleLease {
         channel.sendResponse(
                 caller,
                 new LeaseGrant(
-                        grantedNanos, current.version(), current.rolesHash(), update, List.copyOf(releasedNodeIds)));
+                        grantedNanos,
+                        current.version(),
+                        current.rolesHash(),
+                        update,
+                        List.copyOf(releasedNodeIds),
+                        epoch));
     }
 
     private void requestLease(long peerId) {
@@ -233,6 +247,10 @@ final class RoleLease {
 
     private void handleGrant(long requestNanos, LeaseGrant grant) {
         releasedNodeIds.addAll(grant.releasedNodeIds());
+        if (grant.epoch() > epoch) {
+            // A recovery raises the version, but may lack revocations that this node has.
+            return;
+        }
         if (grant.update() != null) {
             adoptRoles(grant.version(), grant.update().roles());
         }
@@ -318,10 +336,18 @@ final class RoleLease {
     }
 
     private void adoptRoles(long version, List<Role> roles) {
-        State current = state;
-        if (version > current.version()) {
-            state = new State(version, roles, roles.equals(current.roles()) ? current.rolesHash() : hashRoles(roles));
+        if (version > state.version()) {
+            setRoles(version, roles);
         }
+    }
+
+    private void setRoles(long version, List<Role> roles) {
+        State current = state;
+        state = new State(
+                version,
+                roles,
+                roles.equals(current.roles()) ? current.rolesHash() : hashRoles(roles),
+                MissedRevocation.applyRevocations(pendingRevocations, roles));
     }
 
     private void completeWaiters() {

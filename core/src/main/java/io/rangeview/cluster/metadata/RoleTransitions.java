@@ -6,6 +6,7 @@ import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermissions;
 import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The commands that change roles. None of them can remove the last cluster administrator. */
+/** The commands that change roles. No statement can remove the last cluster administrator. */
 record RoleTransitions(MetadataDraft draft) {
     private static final int MAX_ROLE_COUNT = 1024;
     private static final int MAX_NAME_LENGTH = 128;
@@ -56,6 +57,13 @@ record RoleTransitions(MetadataDraft draft) {
 
     CommandResult dropRole(String name) {
         return changeRole(name, role -> MetadataDraft.remove(draft.roles, role));
+    }
+
+    /** It leaves the role version, so that a second recovery, on the survivor that had {@code revocations}, can still replace this one. */
+    CommandResult applyMissedRevocations(List<MissedRevocation> revocations) {
+        draft.roles = MissedRevocation.applyRevocations(revocations, draft.roles);
+        draft.baselineRoles = MissedRevocation.applyRevocations(revocations, draft.baselineRoles);
+        return CommandResult.ACCEPTED;
     }
 
     CommandResult grantPermission(GrantPermission command) {

@@ -40,13 +40,14 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -120,7 +121,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles of the recovered node]")
     void recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -139,7 +139,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[dropped role on the recovered node]")
     void recoveryBesideARunningSurvivorRestoresNoDroppedRole() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         dropRoleUnseenBy(outdatedSurvivor);
@@ -158,6 +157,104 @@ final class OutdatedMetadataRecoveryTest {
         cluster.runFor(Duration.ofSeconds(5));
         submitCommand(cluster, new MetadataCommand.DropRole("former"));
         cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void missedDropHoldsThroughARestartWhileTheRecoveredGroupCannotCommit() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        dropRoleUnseenBy(outdatedSurvivor, otherSurvivor);
+        startSurvivorBesideWaitingRecovery(outdatedSurvivor, otherSurvivor);
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        otherSurvivor.retire();
+
+        outdatedSurvivor.getProcess().cutPower();
+        outdatedSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(outdatedSurvivor.getMetadata().roles()).as("committed roles").isNotEmpty();
+        assertThat(listEffectiveRoles(outdatedSurvivor)).isEmpty();
+        confirmDisks(outdatedSurvivor);
+        cluster.waitUntil(
+                "the drop is committed",
+                () -> outdatedSurvivor.getMetadata().roles().isEmpty());
+    }
+
+    @Test
+    void survivorTakesNoDroppedRoleFromTheLeaseOfARecoveredNode() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("other", null, List.of(), true)));
+        dropRoleUnseenBy(outdatedSurvivor);
+        startSurvivorBesideWaitingRecovery(outdatedSurvivor, otherSurvivor);
+        Set<String> roleNames = new HashSet<>();
+
+        Throwable failure = catchThrowable(() -> {
+            for (int step = 0; step < 1000; step++) {
+                cluster.runFor(Duration.ofMillis(10));
+                if (otherSurvivor.isRunning()) {
+                    listEffectiveRoles(otherSurvivor).forEach(role -> roleNames.add(role.name()));
+                }
+            }
+        });
+
+        assertThat(roleNames).containsExactly("other");
+        assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
+    }
+
+    @Test
+    void lateSurvivorRevokesOnlyWhatTheRecoveryMissedAndOnlyOnce() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine lateSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("clerk", null, List.of(READ_GRANT), false)));
+        cluster.runFor(Duration.ofSeconds(2));
+        outdatedSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        submitCommand(cluster, new MetadataCommand.RevokePermission("clerk", READ_GRANT));
+        cluster.runFor(Duration.ofSeconds(2));
+        lateSurvivor.getProcess().kill();
+        recoverMetadata(outdatedSurvivor, lateSurvivor);
+        Grant writeGrant = new Grant(Permission.WRITE, null);
+        commitCommand(outdatedSurvivor, new MetadataCommand.GrantPermission("clerk", writeGrant));
+        commitCommand(outdatedSurvivor, new MetadataCommand.CreateRole(new Role("later", null, List.of(), true)));
+
+        lateSurvivor.start();
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        lateSurvivor.retire();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(outdatedSurvivor.getMetadata().roles())
+                .map(Role::grants)
+                .containsExactly(List.of(writeGrant), List.of());
+        commitCommand(outdatedSurvivor, new MetadataCommand.GrantPermission("clerk", READ_GRANT));
+        assertThat(listEffectiveRoles(outdatedSurvivor).getFirst().grants()).containsExactly(writeGrant, READ_GRANT);
+    }
+
+    /** After its second start, the recovered node commits nothing until its disk is confirmed. */
+    private void startSurvivorBesideWaitingRecovery(Machine survivor, Machine otherSurvivor) {
+        otherSurvivor.getProcess().kill();
+        recoverMetadata(survivor, otherSurvivor);
+        survivor.getProcess().kill();
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(2));
+        otherSurvivor.start();
+    }
+
+    private void commitCommand(Machine machine, MetadataCommand command) {
+        assertThat(cluster.waitFor(cluster.call(
+                                machine, node -> node.getMetadataService().submit(command)))
+                        .isAccepted())
+                .isTrue();
+        cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    private List<Role> listEffectiveRoles(Machine machine) {
+        return cluster.waitFor(cluster.call(
+                machine,
+                node -> CompletableFuture.completedFuture(
+                        node.getMetadataService().getRoles().roles())));
     }
 
     @Test
@@ -181,6 +278,9 @@ final class OutdatedMetadataRecoveryTest {
         Throwable failure = catchThrowable(() -> recoverMetadata(secondSurvivor, firstSurvivor));
 
         assertThat(firstSurvivor.getMetadata().findRole("second")).isNull();
+        assertThat(listEffectiveRoles(secondSurvivor))
+                .as("roles after both drops")
+                .isEmpty();
         assertThat(failure).hasStackTraceContaining("OutdatedRecoveryException");
     }
 
