@@ -36,7 +36,7 @@ public final class Schema {
     private final Map<Integer, Long> planVersions;
     /** The version that created each user type or last renamed a field, by its qualified name. A type of release 0.1.0 has no entry. */
     private final Map<String, Long> typeVersions;
-    /** The version that last dropped a table or view, by a hash bucket of its name, which bounds the size. */
+    /** The version that last dropped a table, view or keyspace, by a hash bucket of its name, which bounds the size. */
     private final Map<Integer, Long> dropVersions;
     /** By the view's qualified name. */
     private final Map<String, StalenessDecrease> stalenessDecreases;
@@ -205,6 +205,11 @@ public final class Schema {
         return dropVersions.getOrDefault(getNameBucket(table), 0L);
     }
 
+    /** Returns a version that is not below that of the last drop of {@code keyspaceName}, unless release 0.4.0 or an earlier one executed it. */
+    public long getKeyspaceDropVersion(String keyspaceName) {
+        return dropVersions.getOrDefault(getKeyspaceBucket(keyspaceName), 0L);
+    }
+
     /** Returns the decreases that some node may not know yet, by the view's qualified name or the key of an {@link IndexedTerm}. */
     public Map<String, StalenessDecrease> getStalenessDecreases() {
         return stalenessDecreases;
@@ -302,7 +307,7 @@ public final class Schema {
                 newNextTableId,
                 newPlanVersions,
                 computeTypeVersions(newKeyspaces),
-                computeDropVersions(newTables),
+                computeDropVersions(newKeyspaces, newTables),
                 computeStalenessDecreases(newTables),
                 Removals.excludeTables(removals, newTableIds::contains),
                 isArchived);
@@ -434,7 +439,7 @@ public final class Schema {
         return newTypeVersions;
     }
 
-    private Map<Integer, Long> computeDropVersions(List<Table> newTables) {
+    private Map<Integer, Long> computeDropVersions(List<Keyspace> newKeyspaces, List<Table> newTables) {
         Set<String> newNames = newTables.stream()
                 .filter(table -> !StagedTables.isStaged(table))
                 .map(Table::getQualifiedName)
@@ -443,6 +448,12 @@ public final class Schema {
         for (Table table : listNamedTables()) {
             if (!newNames.contains(table.getQualifiedName())) {
                 newDropVersions.put(getNameBucket(table), version + 1);
+            }
+        }
+        Set<String> newKeyspaceNames = newKeyspaces.stream().map(Keyspace::name).collect(Collectors.toSet());
+        for (Keyspace keyspace : keyspaces) {
+            if (!newKeyspaceNames.contains(keyspace.name())) {
+                newDropVersions.put(getKeyspaceBucket(keyspace.name()), version + 1);
             }
         }
         return newDropVersions;
@@ -479,6 +490,11 @@ public final class Schema {
 
     private static int getNameBucket(Table table) {
         return Math.floorMod(table.getQualifiedName().hashCode(), NAME_BUCKET_COUNT);
+    }
+
+    /** These buckets follow those of the tables. */
+    private static int getKeyspaceBucket(String keyspaceName) {
+        return NAME_BUCKET_COUNT + Math.floorMod(keyspaceName.hashCode(), NAME_BUCKET_COUNT);
     }
 
     private void indexTable(Table table) {

@@ -9,6 +9,7 @@ import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedNetwork;
@@ -16,6 +17,7 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -54,6 +56,29 @@ class RevocationTest {
         cluster.killNode(0);
         Schema rangeSchema = schema.withTables(isDropped ? List.of() : List.of(table))
                 .withTables(List.of(table.withId(schema.nextTableId())));
+        var file = node.getProcess().getDisk().getMetadataFile();
+
+        MetadataRecovery.forceSingleVoter(file, node.getNodeId(), (_, _) -> rangeSchema);
+
+        assertThat(MetadataRecovery.readMetadata(file).findRole(ROLE_NAME).grants())
+                .isEqualTo(isDropped ? List.of() : List.of(grant));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoveryKeepsTheGrantOnAnAlteredKeyspaceButNotOnADroppedOne(boolean isDropped) {
+        SimulatedCluster cluster = createClusterWithRole(1);
+        SimulatedMember node = cluster.getNode(0);
+        var otherKeyspace = new Keyspace("other", Map.of(), true);
+        var keyspace = new Keyspace("freight", Map.of(), true);
+        Schema schema = node.getMetadata().schema().withKeyspaces(List.of(otherKeyspace, keyspace));
+        updateSchema(cluster, schema);
+        var grant = new Grant(Permission.READ, keyspace.name());
+        cluster.waitForResult(node.getService().submit(new MetadataCommand.GrantPermission(ROLE_NAME, grant)));
+        cluster.getSimulator().runFor(Duration.ofSeconds(2));
+        cluster.killNode(0);
+        Schema rangeSchema = schema.withKeyspaces(isDropped ? List.of() : List.of(keyspace))
+                .withKeyspaces(List.of(new Keyspace(keyspace.name(), Map.of(), false)));
         var file = node.getProcess().getDisk().getMetadataFile();
 
         MetadataRecovery.forceSingleVoter(file, node.getNodeId(), (_, _) -> rangeSchema);

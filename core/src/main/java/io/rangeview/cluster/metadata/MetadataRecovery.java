@@ -192,7 +192,7 @@ public final class MetadataRecovery {
         if (schema.version() > draft.schema.version()) {
             new JobTransitions(draft).updateSchema(new MetadataCommand.UpdateSchema(draft.schema.version(), schema));
             new RoleTransitions(draft)
-                    .revokeGrantsOnReplacedTables(state.metadata().schema());
+                    .revokeGrantsOnReplacedResources(state.metadata().schema());
         }
         scheduler.advanceJobs();
         draft.isChanged = true;

@@ -141,8 +141,8 @@ record RoleTransitions(MetadataDraft draft) {
     }
 
     /** Removes the grants on a name that may have been dropped and used again in the versions that the schema has skipped since {@code oldSchema}. */
-    void revokeGrantsOnReplacedTables(Schema oldSchema) {
-        updateGrants(grants -> grants.filter(grant -> !grant.mayNameReplacedTable(oldSchema, draft.schema)));
+    void revokeGrantsOnReplacedResources(Schema oldSchema) {
+        updateGrants(grants -> grants.filter(grant -> !grant.mayNameReplacedResource(oldSchema, draft.schema)));
     }
 
     private void updateGrants(UnaryOperator<Stream<Grant>> update) {

@@ -43,10 +43,13 @@ public record Grant(
         return newTable == null ? this : new Grant(permission, keyspace, newTable.name());
     }
 
-    /** Returns whether the table of this name may have been dropped and created again between the two schemas. */
-    public boolean mayNameReplacedTable(Schema oldSchema, Schema newSchema) {
-        if (keyspace == null || table == null) {
+    /** Returns whether the keyspace or table of this name may have been dropped and created again between the two schemas. */
+    public boolean mayNameReplacedResource(Schema oldSchema, Schema newSchema) {
+        if (keyspace == null) {
             return false;
+        }
+        if (table == null) {
+            return newSchema.getKeyspaceDropVersion(keyspace) > oldSchema.version();
         }
         Table oldTable = oldSchema.findTable(keyspace, table);
         Table newTable = newSchema.findTable(keyspace, table);
