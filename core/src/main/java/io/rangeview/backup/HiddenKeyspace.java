@@ -1,5 +1,6 @@
 package io.rangeview.backup;
 
+import io.rangeview.cluster.role.Grant;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Removal;
@@ -40,6 +41,10 @@ final class HiddenKeyspace {
         return qualifiedName.startsWith(OLD_NAME + ".")
                 ? NEW_NAME + qualifiedName.substring(OLD_NAME.length())
                 : qualifiedName;
+    }
+
+    static Grant renameGrant(Grant grant) {
+        return OLD_NAME.equals(grant.keyspace()) ? new Grant(grant.permission(), NEW_NAME, grant.table()) : grant;
     }
 
     private static String renameKeyspace(String name) {

@@ -16,7 +16,6 @@ import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ final class RestoredGrantTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[restored grants]")
     void restoresTheGrantOfARenamedKeyspace() {
         assertGrantIsRestored("system_traces", "restored_system_traces");
     }
@@ -43,7 +41,10 @@ final class RestoredGrantTest {
                         List.of(new Keyspace(keyspace, Map.of(), true)),
                         List.of(Shipments.TABLE.withId(2).withName(keyspace, "notes"))));
         var grant = new Grant(Permission.READ, keyspace, "notes");
-        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("reader", null, List.of(grant), false)));
+        var keyspaceGrant = new Grant(Permission.WRITE, keyspace);
+        submitCommand(
+                cluster,
+                new MetadataCommand.CreateRole(new Role("reader", null, List.of(grant, keyspaceGrant), false)));
         completeJob(cluster, JobKind.BACKUP, WHOLE_BACKUP);
         submitCommand(cluster, new MetadataCommand.DropRole("reader"));
         changeSchema(cluster, Schema.EMPTY);
@@ -54,6 +55,8 @@ final class RestoredGrantTest {
                 .isNotNull();
         assertThat(getMetadata(cluster).findRole("reader").grants())
                 .as("restored grants")
-                .containsExactly(new Grant(Permission.READ, restoredKeyspace, "notes"));
+                .containsExactly(
+                        new Grant(Permission.READ, restoredKeyspace, "notes"),
+                        new Grant(Permission.WRITE, restoredKeyspace));
     }
 }
