@@ -17,6 +17,9 @@ public sealed interface InternalCommand extends MetadataCommand {
     /** Removes a leaving member that holds no range. */
     record CompleteRemoval(long nodeId) implements InternalCommand {}
 
+    /** Records that a removed node has released its role lease. It needs feature version 7. */
+    record RecordLeaseRelease(long nodeId) implements InternalCommand {}
+
     /** Sets the first range map. */
     record AssignRanges(List<RangePlacement> ranges) implements InternalCommand {}
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.metadata.MetadataFixture;
 import io.rangeview.cluster.metadata.MetadataRecovery;
+import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -314,19 +316,30 @@ class RevocationTest {
         assertThat(cluster.listLiveNodes()).noneMatch(RevocationTest::honoursRole);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasedLeaseStaysKnownThroughARollingRestart(boolean isFinalized) {
+        dropRoleAfterRemovalAndRestarts(
+                isFinalized ? createClusterWithRole(4) : createClusterBeforeFinalization(), Duration.ofSeconds(10));
+    }
+
     @Test
-    void releasedLeaseStaysKnownThroughARollingRestart() {
-        dropRoleAfterRemovalAndRestarts(Duration.ofSeconds(10));
+    void releasedLeaseStaysKnownThroughARestartOfAllNodes() {
+        dropRoleAfterRemovalAndRestarts(createClusterWithRole(4), Duration.ZERO);
     }
 
     @Test
     @ExpectedFailure(message = "is committed")
-    void releasedLeaseStaysKnownThroughARestartOfAllNodes() {
-        dropRoleAfterRemovalAndRestarts(Duration.ZERO);
+    void releasedLeaseStaysKnownThroughARestartOfAllNodesBeforeTheFinalization() {
+        dropRoleAfterRemovalAndRestarts(createClusterBeforeFinalization(), Duration.ZERO);
     }
 
-    private static void dropRoleAfterRemovalAndRestarts(Duration restartInterval) {
-        SimulatedCluster cluster = createClusterWithRole(4);
+    private static SimulatedCluster createClusterBeforeFinalization() {
+        var versions = new FeatureVersions(FeatureVersions.SUPPORTED.oldest(), FeatureVersions.CORRECTED_APPLY - 1);
+        return createRoles(new SimulatedCluster(1, 4, _ -> new VersionSupport(versions, _ -> {})));
+    }
+
+    private static void dropRoleAfterRemovalAndRestarts(SimulatedCluster cluster, Duration restartInterval) {
         setMaxStaleness(cluster, Duration.ofDays(1));
         removeNodes(cluster, List.of(3));
         cluster.waitForResult(cluster.getNode(3).getService().getRemoval());
@@ -519,7 +532,10 @@ class RevocationTest {
     }
 
     private static SimulatedCluster createClusterWithRole(int nodeCount) {
-        SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
+        return createRoles(new SimulatedCluster(1, nodeCount));
+    }
+
+    private static SimulatedCluster createRoles(SimulatedCluster cluster) {
         createRole(cluster, "other");
         createRole(cluster, ROLE_NAME);
         return cluster;

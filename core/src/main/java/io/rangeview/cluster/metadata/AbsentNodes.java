@@ -8,7 +8,7 @@ import io.rangeview.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** The nodes that were removed while they were unreachable, and so may still serve clients. */
 final class AbsentNodes {
@@ -19,12 +19,13 @@ final class AbsentNodes {
         return listNodeIds(metadata, clock, maxAgeNanos, _ -> false);
     }
 
-    /** Also returns the nodes that were reachable at their removal, if {@code mayBeUnaware} selects their ids. */
-    static List<Long> listNodeIds(ClusterMetadata metadata, Clock clock, long maxAgeNanos, LongPredicate mayBeUnaware) {
+    /** Also returns the nodes that were reachable at their removal, if {@code mayBeUnaware} selects them. */
+    static List<Long> listNodeIds(
+            ClusterMetadata metadata, Clock clock, long maxAgeNanos, Predicate<RemovedNode> mayBeUnaware) {
         List<Long> nodeIds = new ArrayList<>(listMemberIds(metadata));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(clock.getWallClockMicros());
         for (RemovedNode node : metadata.removedNodes()) {
-            if ((!node.wasAlive() || mayBeUnaware.test(node.id()))
+            if ((!node.wasAlive() || mayBeUnaware.test(node))
                     && node.info() != null
                     && !isEndpointReused(metadata, node.info())
                     && TimeUnit.MILLISECONDS.toNanos(nowMillis - node.removedAtMillis()) <= maxAgeNanos) {

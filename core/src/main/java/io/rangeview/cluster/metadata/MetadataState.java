@@ -14,6 +14,7 @@ import io.rangeview.cluster.InternalCommand.ConfirmDirectoryMark;
 import io.rangeview.cluster.InternalCommand.ExcludeFromJobs;
 import io.rangeview.cluster.InternalCommand.JoinNode;
 import io.rangeview.cluster.InternalCommand.MarkNodeDown;
+import io.rangeview.cluster.InternalCommand.RecordLeaseRelease;
 import io.rangeview.cluster.InternalCommand.ReorderSlots;
 import io.rangeview.cluster.InternalCommand.SetPreferredLeader;
 import io.rangeview.cluster.InternalCommand.StartBackgroundRepair;
@@ -169,6 +170,7 @@ record MetadataState(
             case RemoveNode remove -> nodes.removeNode(remove.nodeId());
             case MarkNodeDown mark -> nodes.markNodeDown(mark.nodeId());
             case CompleteRemoval removal -> nodes.completeRemoval(removal.nodeId());
+            case RecordLeaseRelease release -> nodes.recordLeaseRelease(release.nodeId());
             case AssignRanges assign -> ranges.assignRanges(assign.ranges());
             case StartMove start -> ranges.startMove(start);
             case AdvanceMove advance -> ranges.advanceMove(advance);

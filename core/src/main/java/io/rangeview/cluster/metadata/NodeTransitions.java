@@ -139,11 +139,22 @@ record NodeTransitions(MetadataDraft draft) {
         boolean wasJoinRevoked = member.leaveCause() == LeaveCause.OPERATOR && member.isJoining();
         draft.members = MetadataDraft.remove(draft.members, member);
         draft.removedNodes = MetadataDraft.append(
-                draft.removedNodes, new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis, wasJoinRevoked));
+                draft.removedNodes,
+                new RemovedNode(nodeId, wasAlive, member.info(), draft.timeMillis, wasJoinRevoked, false));
         draft.sessions.remove(nodeId);
         new FeatureTransitions(draft).activateIfAllMarked();
         completeJoins();
         new JobScheduler(draft).advanceJobs();
+        return CommandResult.ACCEPTED;
+    }
+
+    CommandResult recordLeaseRelease(long nodeId) {
+        RemovedNode node = draft.getMetadata().findRemovedNode(nodeId);
+        if (node == null || node.hasReleasedLease()) {
+            return CommandResult.createRefusal("node " + nodeId + " is not a removed node with a role lease");
+        }
+        draft.removedNodes =
+                MetadataDraft.replace(draft.removedNodes, draft.removedNodes.indexOf(node), node.withReleasedLease());
         return CommandResult.ACCEPTED;
     }
 

@@ -283,7 +283,10 @@ public final class ReplicatedMetadataService implements MetadataService {
                 leader.recordDiskUsage(senderId, report.diskUsage());
                 reporter.handleReport(report);
             }
-            case MetadataMessage.LeaseRequest request -> roleLease.handleRequest(caller, request);
+            case MetadataMessage.LeaseRequest request -> {
+                roleLease.handleRequest(caller, request);
+                submitRoleCommandIfDue();
+            }
             case MetadataMessage.VersionQuery(long absentNodeId) ->
                 channel.sendResponse(
                         caller,
@@ -336,11 +339,16 @@ public final class ReplicatedMetadataService implements MetadataService {
     }
 
     private void submitRoleCommandIfDue() {
+        if (isRoleCommandPending || leaderId == ShardRuntime.NO_NODE) {
+            return;
+        }
         List<MissedRevocation> revocations = replica.getPendingRevocations();
-        if (!revocations.isEmpty() && !isRoleCommandPending && leaderId != ShardRuntime.NO_NODE) {
+        MetadataCommand releaseCommand = leaderId == runtime.nodeId() ? roleLease.findReleaseCommand() : null;
+        MetadataCommand command =
+                revocations.isEmpty() ? releaseCommand : new InternalCommand.ApplyMissedRevocations(revocations);
+        if (command != null) {
             isRoleCommandPending = true;
-            forwarder.submitCommand(
-                    new InternalCommand.ApplyMissedRevocations(revocations), () -> isRoleCommandPending = false);
+            forwarder.submitCommand(command, () -> isRoleCommandPending = false);
         }
     }
 

@@ -2,6 +2,7 @@ package io.rangeview.cluster.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.InternalCommand;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.metadata.MetadataMessage.LeaseGrant;
@@ -10,6 +11,7 @@ import io.rangeview.cluster.metadata.MetadataMessage.RoleUpdate;
 import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
 import io.rangeview.raft.Membership;
 import io.rangeview.runtime.ClusterClock;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * That needs neither the metadata group nor a disk.
  * It suffices because a {@link RevocationBarrier} passes over at most one member, so every peer that this one asks has the change.
  * The only voter of the metadata group needs no lease, because nothing commits without it. A node that learns of its removal
- * releases its lease, with a request of duration 0 to every peer.
+ * releases its lease, with a request of duration 0 to every peer, which the metadata then records.
  *
  * <p>The lease runs by every clock that this node can read. If the peers fail to confirm its time, it may have been paused, so its
  * current grant loses {@link ClusterClock#UNCONFIRMED_PAUSE_MICROS}. A grant that is requested afterwards is whole again.
@@ -149,6 +151,19 @@ final class RoleLease {
         return remainingNanos;
     }
 
+    /** Returns the command that stores a release which is only in memory, or null if there is none or the feature version lacks it. */
+    @Nullable
+    InternalCommand findReleaseCommand() {
+        if (releasedNodeIds.isEmpty() || metadata.features().activeVersion() < FeatureVersions.CORRECTED_APPLY) {
+            return null;
+        }
+        return metadata.removedNodes().stream()
+                .filter(node -> !node.hasReleasedLease() && releasedNodeIds.contains(node.id()))
+                .findFirst()
+                .map(node -> new InternalCommand.RecordLeaseRelease(node.id()))
+                .orElse(null);
+    }
+
     /** Completes {@code future} once the roles are confirmed, or their confirmation is overdue. */
     void addWaiter(CompletableFuture<Void> future) {
         waiters.add(future);
@@ -242,7 +257,10 @@ final class RoleLease {
     /** A node that was reachable at its removal can be cut off before it receives that entry. */
     private List<Long> listRemovedHolderIds(long maxAgeNanos) {
         return AbsentNodes.listNodeIds(
-                metadata, runtime.clock(), maxAgeNanos, nodeId -> !releasedNodeIds.contains(nodeId));
+                metadata,
+                runtime.clock(),
+                maxAgeNanos,
+                node -> !node.hasReleasedLease() && !releasedNodeIds.contains(node.id()));
     }
 
     private void handleGrant(long requestNanos, LeaseGrant grant) {
