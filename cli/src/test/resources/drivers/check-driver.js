@@ -135,6 +135,14 @@ async function checkRestartedContactPoint(client) {
   await writeAndReadView(client, ROW_COUNT + 2, {...PREPARED, host: client.hosts.get(`${address}:9042`)});
 }
 
+async function checkPipelinedOrder(client) {
+  const update = 'UPDATE market.items SET owner = ? WHERE id = 0';
+  await Promise.all([client.execute(update, ['first'], PREPARED), client.execute(update, ['second'])]);
+
+  const {owner} = (await client.execute('SELECT owner FROM market.items WHERE id = 0')).first();
+  assert.equal(owner, 'second', `the owner after the pipelined writes is ${owner}`);
+}
+
 function createClient(password) {
   return new Client({
     contactPoints: [address],
@@ -148,6 +156,7 @@ async function runChecks() {
   const checks = {
     login: [checkLogin],
     statements: [createSchema, checkMetadata, checkErrors, checkValues, checkConditionalBatch, checkViewPaging],
+    pipelined_order: [createSchema, checkPipelinedOrder],
     node_down: [checkWithoutContactPoint],
     node_restarted: [checkRestartedContactPoint],
   };

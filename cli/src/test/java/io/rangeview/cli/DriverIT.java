@@ -7,6 +7,7 @@ import io.rangeview.cli.fixture.JavaDriverChecks;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -47,6 +48,20 @@ class DriverIT {
             javaDriver.checkRestartedContactPoint();
             nodeDriver.runCheck("node_restarted");
             pythonDriver.runCheck("node_restarted");
+        }
+    }
+
+    /** The driver takes the timestamp of a statement's first use only after it has prepared that statement. */
+    @Test
+    @ExpectedFailure(message = "the owner after the pipelined writes is first")
+    void appliesPipelinedWritesOfTheNodeDriverInTheOrderOfTheirCalls() throws Exception {
+        assumeTrue(DriverScript.isSuccessful("command -v npm"), "npm is not installed");
+        installScripts();
+
+        try (var cluster = ProcessCluster.startCluster("node-pipeline", 1, 8, ProcessCluster.REQUIRE_CREDENTIALS);
+                var nodeDriver = startScript(cluster, "node", "check-driver.js")) {
+            nodeDriver.runCheck("login");
+            nodeDriver.runCheck("pipelined_order");
         }
     }
 

@@ -69,6 +69,28 @@ final class AppliedAttemptTest {
         assertLateAppendKeepsItsOrder(Duration.ofSeconds(3), Duration.ofSeconds(3));
     }
 
+    /** The late attempt also assigns null to the added column, so its values differ from those of its retry. */
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void lateJsonInsertRestoresNoRowAfterATruncationAndAnAddedColumn(Driver driver) {
+        String insert = "INSERT INTO t JSON '{\"id\": 1, \"owner\": \"first\"}'";
+        long firstMicros = statements.getNowMicros();
+        Connection slowConnection = new Connection(driver, WRITER);
+        assertThat(new Connection(driver, WRITER).sendWrite(insert, firstMicros))
+                .isTrue();
+        for (String change : List.of("TRUNCATE t", "ALTER TABLE t ADD note text")) {
+            new Connection(driver, OTHER_WRITER).sendWrite(change, statements.getNowMicros());
+        }
+        assertThat(statements.selectValues("SELECT note FROM t")).isEmpty();
+
+        slowConnection.answersChallenges = false;
+        slowConnection.sendWrite(insert, firstMicros);
+
+        assertThat(statements.selectValues("SELECT owner FROM t"))
+                .as("rows after the late attempt")
+                .isEmpty();
+    }
+
     private void assertResendAppendsOnce(Driver driver) {
         long firstMicros = statements.getNowMicros();
         new Connection(driver, WRITER).sendWrite(APPEND.formatted(1), firstMicros);
@@ -125,10 +147,11 @@ final class AppliedAttemptTest {
         return TimeUnit.MICROSECONDS.toNanos(statements.getNowMicros());
     }
 
-    /** A connection without a client id, to a node of its own. Its driver answers one challenge for each write. */
+    /** A connection without a client id, to a node of its own. By default, its driver answers one challenge for each write. */
     private final class Connection {
         private final RequestTracker tracker;
         private final ClientState client;
+        private boolean answersChallenges = true;
 
         Connection(Driver driver, long writerId) {
             tracker = new RequestTracker(
@@ -151,7 +174,8 @@ final class AppliedAttemptTest {
                 statements.executeWrite(text, timestampMicros, startedClients.getFirst());
                 return true;
             } catch (QueryException.Challenge challenge) {
-                return tracker.startChallenge(request, startedClients.getFirst(), challenge) != null
+                return answersChallenges
+                        && tracker.startChallenge(request, startedClients.getFirst(), challenge) != null
                         && sendWrite(text, timestampMicros);
             } catch (QueryException _) {
                 return false;
