@@ -8,8 +8,8 @@
 
 **Fix.** Each failure after which the swap has or may have taken effect is a timeout that names the table.
 
-**Limit.** If the connection breaks, or the admin API's own 15 s end first, the answer still lacks the name. The schema lists the table.
+**Limit.** If the connection breaks, or the admin API's own 15 s end first, the table's number is unknown, so the error says `displaced_N`. The schema lists the table.
 
-**Test.** `UndropTest.failureAfterTheSwapNamesTheDisplacedTable`.
+**Test.** `UndropTest.failureAfterTheSwapNamesTheDisplacedTable`, `InterruptedUndropTest`.
 
 **Cost.** None.

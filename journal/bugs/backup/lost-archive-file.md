@@ -18,4 +18,6 @@
 **Cost.** One listing for each range every two minutes. Times stay listed until the check, and for good in a location that no archive job uses.
 
 **Other files.** An independent model tester (operator tools) removed the role file of a series, or a row file of its backup. Later times stayed listed and failed to restore, and no backup followed, because the check lists only segments.
-Letting a restore with `--table` skip the role file was undone, because `ArchiveTest` requires the refusal of any damaged archive. The check is open, without an attempt: `lostFileOfTheBackupCausesAnotherBackup` is expected to fail.
+Letting a restore with `--table` skip the role file was undone, because `ArchiveTest` requires the refusal of any damaged archive.
+The check and `backup --list` now share `SeriesFiles`, which also covers the backup's row files and the role file of the last round (`lostFileOfTheBackupCausesAnotherBackup`). That costs a second listing for each range.
+An earlier role file is not checked, because only the content of each round names it.

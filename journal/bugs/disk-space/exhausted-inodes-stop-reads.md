@@ -6,8 +6,8 @@
 
 **Cause.** Flushes, admission and the start reserve counted only bytes.
 
-**Fix.** `VolumeSpace` reports no usable bytes below 256 free inodes, so all rules for a full disk apply. The start reserve also holds 128 empty files.
+**Fix.** `VolumeSpace` reports no usable bytes below 256 free inodes, so all rules for a full disk apply. The start reserve also holds 128 empty files. `status` has a hint from 80% of the inodes on.
 
 **Test.** `ExhaustedDiskIT`.
 
-**Cost.** One more system call for each sample of the disk. The hint of `status` at 80% still counts only bytes.
+**Cost.** One more system call for each sample of the disk.

@@ -11,5 +11,6 @@
 
 **Cost.** A replica that restarts beside such a link starts a copy, which its return cancels.
 
-**A regression, open and without a test.** An independent model tester (layouts) paused a second replica for 2 s beside a dead one, and two ranges replaced the dead replica before its timeout. No request failed.
-The probable cause is that a report of an unavailable node lasts for 3 s, so a node that has just returned looks like a broken link.
+**A regression.** An independent model tester (layouts) paused a second replica for 2 s beside a dead one, and two ranges replaced the dead replica before its timeout. No request failed.
+In the simulator, pauses from 1.6 s on did that: reports name a node until after its return, so it looked like a broken link. A link now counts as broken once consecutive reports have named it for 3 s,
+which delays the copy beside a real one by as much. `WitnessLayoutTest.shortPauseOfASecondReplicaStartsNoCopy` shows it.

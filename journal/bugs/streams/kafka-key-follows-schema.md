@@ -1,11 +1,20 @@
 # A schema change gives a row another Kafka key
 
-**Found by** an independent model tester (clients). **Open.**
+**Found by** an independent model tester (clients).
 
 **How it shows.** After `RENAME` of a key column, or `ALTER TYPE ADD` on a clustering column's type, 20 rows had 40 keys. On four partitions, 16 and 12 of them had changes in two, so those are unordered, and compaction keeps the old key.
 
 **Cause.** A key is a struct with the current names and fields, and Kafka hashes its bytes.
 
-**Not fixed.** A key without names would change the key of every existing topic. Keeping the first names needs the key's former layouts in the connector's offset, and the value's `key` would then differ from it. Neither was tried.
+**Fix.** `KeyLayout` keeps the first name of each key field, by its position, in every offset. A field that is added later is only in the keys that have a value for it, so a key depends only on the row.
+The tester's script then showed 20 keys, and no row in two partitions.
 
-**Test.** `ConnectorIT.aRowKeepsItsKeyWhenAKeyColumnIsRenamed`, an expected failure.
+**Rejected.** A key without names would change the key of every existing topic.
+
+**Test.** `ConnectorIT.aRowKeepsItsKeyWhenAKeyColumnIsRenamed` and `aRowKeepsItsKeyWhenItsColumnAndTypeAreAlteredWhileTheWorkerIsDown`, `KeyLayoutTest`.
+
+**Cost.** One offset entry for each key field. After a rename, a record's key has other names than the `key` in its value.
+
+## Limits
+
+The offset is the connector's only state. Without a layout in it, keys get the current names: after a reset of the offsets, after a crash before the first commit, and with an offset of 0.4.0. Only in the last case can the task know, and it logs a warning.

@@ -6,6 +6,8 @@
 
 **Cause.** Each figure is a counter or a job total that covers more, or less, than its label says.
 
-**Fix.** The two labels now say "on the live nodes". A failed verification turns the banner amber until a later backup, restore or verification of its location succeeds, or the job leaves the history. A build's row count says that it is summed over the replicas. A hint names a view that refuses reads for an oversized key. A quantile in the histogram's unbounded bucket is that bucket's mean, from the sum of all values. **Open, without an attempt:** `JobScheduler` adds drift that no job has reported to the next repair, whatever its tables.
+**Fix.** The two labels now say "on the live nodes". A failed verification turns the banner amber until a later backup, restore or verification of its location succeeds, or the job leaves the history. A build's row count says that it is summed over the replicas. A hint names a view that refuses reads for an oversized key. A quantile in the histogram's unbounded bucket is that bucket's mean, from the sum of all values.
+
+Drift that no job has reported names no table, so from feature version 7 only a repair that covers every view counts and clears it (`RepairTotalsTest`). Excluding each repair with `--view` failed two cases of `PeerCopyTest`, whose cluster has one view. A repair with `--ranges` still counts it, as the manual says.
 
 **Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest`.
