@@ -418,7 +418,7 @@ class TransferIT {
         var exporter = new Exporter(
                 new RetryingSession(failAfterRequests(3), Duration.ZERO),
                 TableLayout.loadLayout(session, "k", "numbers"),
-                new ExportOptions(FileFormat.CSV, List.of(), TablePart.WHOLE, true, false),
+                new ExportOptions(FileFormat.CSV, List.of(), TablePart.WHOLE, true, false, false),
                 log);
 
         try (ExportOutput output = ExportOutput.openFile(file)) {

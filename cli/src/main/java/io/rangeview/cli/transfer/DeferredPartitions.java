@@ -2,9 +2,13 @@ package io.rangeview.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.metadata.Metadata;
+import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
+import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
@@ -16,11 +20,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the rows of view partitions from the base table. Those partitions are too busy to page within {@code max_staleness}, and
- * base rows never move. Thread-safe.
+ * Selects the rows of view partitions from the base table, whose rows never move. Those partitions are too busy to page within
+ * {@code max_staleness}, or are all those of a view whose rows can move between them. Thread-safe.
  */
 final class DeferredPartitions {
-    private final Set<Long> tokens;
+    /** Null for all partitions. */
+    private final @Nullable Set<Long> tokens;
+
     private final List<TableColumn> primaryKey;
     private final List<ValueNormalizer> partitionKeyNormalizers;
     private final BaseScanFilter filter;
@@ -31,19 +37,15 @@ final class DeferredPartitions {
 
     private final String query;
 
-    DeferredPartitions(CqlSession session, TableLayout view, List<TableColumn> selectedColumns, List<Long> tokens) {
-        this.tokens = Set.copyOf(tokens);
+    DeferredPartitions(
+            CqlSession session, TableLayout view, List<TableColumn> selectedColumns, @Nullable List<Long> tokens) {
+        this.tokens = tokens == null ? null : Set.copyOf(tokens);
         this.primaryKey = view.getPrimaryKey();
         this.partitionKeyNormalizers = view.listColumns(ColumnKind.PARTITION_KEY).stream()
                 .map(column -> new ValueNormalizer(column.type()))
                 .toList();
 
-        ViewMetadata definition = session.refreshSchema().getKeyspaces().values().stream()
-                .flatMap(keyspace -> keyspace.getViews().values().stream())
-                .filter(candidate ->
-                        view.id().equals(candidate.getId().map(Object::toString).orElse("")))
-                .findFirst()
-                .orElseThrow(() -> new TransferException(view.name() + " was dropped or truncated during the export"));
+        ViewMetadata definition = findDefinition(session.refreshSchema(), view);
         TableLayout baseTable = TableLayout.loadLayout(
                 session,
                 definition.getKeyspace().asInternal(),
@@ -66,6 +68,27 @@ final class DeferredPartitions {
         this.query = "SELECT " + RowSelection.formatSelectors(columns) + source;
     }
 
+    /** Returns whether an update can move a row of {@code view} to another partition. */
+    static boolean hasMutablePartitionKey(CqlSession session, TableLayout view) {
+        Metadata metadata = session.getMetadata();
+        ViewMetadata definition = findDefinition(metadata, view);
+        TableMetadata baseTable = metadata.getKeyspace(definition.getKeyspace())
+                .flatMap(keyspace -> keyspace.getTable(definition.getBaseTable()))
+                .orElseThrow();
+        List<CqlIdentifier> baseKeyNames =
+                baseTable.getPrimaryKey().stream().map(ColumnMetadata::getName).toList();
+        return definition.getPartitionKey().stream().anyMatch(column -> !baseKeyNames.contains(column.getName()));
+    }
+
+    private static ViewMetadata findDefinition(Metadata metadata, TableLayout view) {
+        return metadata.getKeyspaces().values().stream()
+                .flatMap(keyspace -> keyspace.getViews().values().stream())
+                .filter(candidate ->
+                        view.id().equals(candidate.getId().map(Object::toString).orElse("")))
+                .findFirst()
+                .orElseThrow(() -> new TransferException(view.name() + " was dropped or truncated during the export"));
+    }
+
     /** Returns the query of a token interval of the base table. Its rows start with the selected columns. */
     String getQuery() {
         return query;
@@ -76,6 +99,9 @@ final class DeferredPartitions {
         int keyIndex = row.size() - primaryKey.size();
         if (IntStream.range(keyIndex, row.size()).anyMatch(row::isNull) || !filter.matchesRow(row)) {
             return false;
+        }
+        if (tokens == null) {
+            return true;
         }
         List<byte[]> partitionKey = IntStream.range(0, partitionKeyNormalizers.size())
                 .mapToObj(index -> partitionKeyNormalizers

@@ -30,6 +30,12 @@ public final class ExportCommand extends TransferCommand {
     @Option(names = "--drop-ttl", description = "Export expiring values without their TTL, instead of stopping at one.")
     boolean dropsTtl;
 
+    @Option(
+            names = "--scan-view",
+            description =
+                    "Read a view itself, not its base table. A row that moves to another partition meanwhile can be missing or repeated.")
+    boolean scansView;
+
     @Option(names = "--part", paramLabel = "I/N", description = PART_DESCRIPTION)
     TablePart part = TablePart.WHOLE;
 
@@ -53,7 +59,7 @@ public final class ExportCommand extends TransferCommand {
     @Override
     int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
         boolean refusesTtl = !keepsTtl && !keepsWriteTime && !dropsTtl;
-        var options = new ExportOptions(getFormat(), columnNames, part, refusesTtl, isForSpreadsheet);
+        var options = new ExportOptions(getFormat(), columnNames, part, refusesTtl, isForSpreadsheet, scansView);
         var exporter = new Exporter(session, table, options, getErrorOutput());
         // System.out would hide a closed pipe or a full disk.
         try (ExportOutput output = isStandardStream()

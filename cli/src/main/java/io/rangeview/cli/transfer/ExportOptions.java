@@ -9,6 +9,12 @@ import java.util.List;
  * @param columnNames empty for all columns
  * @param refusesTtl whether a value that has a TTL stops the export
  * @param isForSpreadsheet whether a CSV file gets a byte order mark and {@link TextFormulas}
+ * @param scansView whether a view is read itself even if its rows can move between partitions
  */
 public record ExportOptions(
-        FileFormat format, List<String> columnNames, TablePart part, boolean refusesTtl, boolean isForSpreadsheet) {}
+        FileFormat format,
+        List<String> columnNames,
+        TablePart part,
+        boolean refusesTtl,
+        boolean isForSpreadsheet,
+        boolean scansView) {}

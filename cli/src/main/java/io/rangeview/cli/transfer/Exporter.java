@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
 import io.rangeview.cli.client.ServerWarnings;
 import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.console.FailureMessages;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes all rows of a table or view. Worker threads each fetch and encode one page of a token interval. The calling
  * thread appends the pages as they arrive and alone updates the position, so the two always agree.
+ *
+ * <p>The token intervals are read at different times. So a view whose rows can move between partitions is derived from its base table.
  */
 public final class Exporter {
     private static final int SPLITS_PER_WORKER = 8;
@@ -53,6 +56,7 @@ public final class Exporter {
     private final ExportCheck check;
     private final RowEncoder encoder;
     private final boolean selectsToken;
+    private final boolean scansView;
     private final String query;
     private final String identity;
     private final PrintWriter log;
@@ -61,12 +65,17 @@ public final class Exporter {
     /** @param page null if the server requires a restart of the unfinished partition */
     private record PageOutcome(int splitIndex, @Nullable ExportPage page, int nextRowCount) {}
 
-    /** One pass over the token intervals of {@code part}. With {@code selectsToken}, each row ends with its view token. */
+    /**
+     * One pass over the token intervals of {@code part}. With {@code selectsToken}, each row ends with its view token.
+     *
+     * @param identity that of its checkpoints
+     */
     private record Scan(
             PreparedStatement statement,
             TablePart part,
             boolean selectsToken,
-            @Nullable DeferredPartitions partitions) {}
+            @Nullable DeferredPartitions partitions,
+            String identity) {}
 
     public Exporter(RetryingSession session, TableLayout table, ExportOptions options, PrintWriter log) {
         this.session = session;
@@ -87,24 +96,28 @@ public final class Exporter {
         this.query = "SELECT " + selectors + (selectsToken ? ", " + table.formatToken() : "") + source;
         this.identity = options.format() + " " + table.id() + " SELECT " + selectors + source + " " + part + " "
                 + options.isForSpreadsheet() + " " + TableLayout.joinNames(columns);
+        this.scansView = options.scansView();
         this.log = log;
     }
 
     /** Returns the row count, with that of the runs that this one resumed. */
     public long exportRows(ExportOutput output, int concurrency, boolean isResumed)
             throws IOException, InterruptedException {
-        PreparedStatement statement = prepareQuery();
+        Scan tableScan = new Scan(prepareQuery(), part, selectsToken, null, identity);
+        Scan derivingScan = prepareDerivingScan();
+        Scan firstScan = Objects.requireNonNullElse(derivingScan, tableScan);
         ExportPosition position;
         if (isResumed) {
-            position = output.resumeFromCheckpoint(identity);
+            position = output.resumeFromCheckpoint(firstScan.identity());
             log.println("Resuming after " + position.getRowCount() + " rows.");
         } else {
-            position = ExportPosition.createStart(concurrency * SPLITS_PER_WORKER);
+            position = ExportPosition.createStart(
+                    derivingScan == null ? concurrency * SPLITS_PER_WORKER : BASE_SPLIT_COUNT);
             output.startAnew();
             output.getStream().write(encoder.encodeHeader());
         }
         if (!position.isBaseScan()) {
-            runScan(new Scan(statement, part, selectsToken, null), position, output, concurrency);
+            runScan(firstScan, position, output, concurrency);
             position.startBaseScan(BASE_SPLIT_COUNT);
         }
         if (!position.getDeferredTokens().isEmpty()) {
@@ -114,12 +127,31 @@ public final class Exporter {
         return position.getRowCount();
     }
 
+    /** Returns the scan of the base table that gives all rows of the view, or null if the table or view is read itself. */
+    private @Nullable Scan prepareDerivingScan() {
+        if (!table.isView()
+                || !table.supportsCopies()
+                || scansView
+                || !DeferredPartitions.hasMutablePartitionKey(session.session(), table)) {
+            return null;
+        }
+        try {
+            var partitions = new DeferredPartitions(session.session(), table, selectedColumns, null);
+            PreparedStatement statement = session.session().prepare(partitions.getQuery());
+            return new Scan(statement, part, false, partitions, identity + " from the base table");
+        } catch (UnauthorizedException _) {
+            log.println("warning: without SELECT on the base table of " + table.name()
+                    + ", a row that moves to another partition during the export can be missing or repeated");
+            return null;
+        }
+    }
+
     private Scan prepareBaseScan(List<Long> deferredTokens) {
         log.println("Scanning the base table for " + deferredTokens.size()
                 + " of the view's partitions, whose rows kept moving.");
         var partitions = new DeferredPartitions(session.session(), table, selectedColumns, deferredTokens);
         PreparedStatement statement = session.session().prepare(partitions.getQuery());
-        return new Scan(statement, TablePart.WHOLE, false, partitions);
+        return new Scan(statement, TablePart.WHOLE, false, partitions, identity);
     }
 
     private void runScan(Scan scan, ExportPosition position, ExportOutput output, int concurrency)
@@ -137,7 +169,7 @@ public final class Exporter {
                 output.startAnew();
                 throw refusal;
             }
-            String advice = output.saveCheckpoint(identity, position) ? "; continue with --resume" : "";
+            String advice = output.saveCheckpoint(scan.identity(), position) ? "; continue with --resume" : "";
             throw new TransferException(FailureMessages.describeFailure(failure) + advice, failure);
         } finally {
             workers.shutdownNow();
@@ -209,7 +241,7 @@ public final class Exporter {
                     waitingSplits.addFirst(outcome.splitIndex());
                 }
                 if (output.isCheckpointDue()) {
-                    output.saveCheckpoint(identity, position);
+                    output.saveCheckpoint(scan.identity(), position);
                 }
             }
             if (progress.isReportDue()) {

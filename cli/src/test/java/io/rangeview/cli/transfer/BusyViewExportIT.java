@@ -11,6 +11,7 @@ import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.command.TablePart;
+import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.request.RequestException;
 import java.io.PrintWriter;
@@ -20,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,8 +32,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Exports a view from one node process, while every later page of the view is told to start again. */
+/** Exports a view from one node process, while its rows move, or every later page of the view is told to start again. */
 class BusyViewExportIT {
+    private static final int MOVING_ROW_COUNT = 60;
     private static final int TTL_UNIT_SECONDS = 100_000;
     private static final Pattern EXPIRY_PATTERN = Pattern.compile("\\d{10}");
     private static final String LONG_LIST =
@@ -51,6 +54,8 @@ class BusyViewExportIT {
             "target IS NOT NULL");
 
     private CqlSession session;
+    private boolean scansView = true;
+    private TablePart part = TablePart.WHOLE;
 
     @Test
     void readsTheBusyPartitionsFromTheBaseTableAndResumesThere(@TempDir Path directory) throws Exception {
@@ -98,8 +103,88 @@ class BusyViewExportIT {
                         .as(FILTERS.get(index))
                         .hasSizeGreaterThan(1 + 20)
                         .isEqualTo(expectedLines);
+                scansView = false;
+                assertThat(exportView(name, directory.resolve(name + "_derived.csv"), false, _ -> null))
+                        .as(FILTERS.get(index))
+                        .isEqualTo(expectedLines);
+                scansView = true;
             }
         }
+    }
+
+    @Test
+    void partsAndResumedRunsHaveEachMovingRowOnce(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.startCluster("moving-view-export", 1, 2);
+                CqlSession openSession = CqlSessions.openSession(
+                        List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null)) {
+            session = openSession;
+            scansView = false;
+            session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy'}");
+            session.execute("CREATE TABLE k.loads (id int PRIMARY KEY, depot int)");
+            session.execute("CREATE MATERIALIZED VIEW k.by_depot AS SELECT * FROM k.loads WHERE depot IS NOT NULL"
+                    + " PRIMARY KEY (depot, id)");
+            AtomicInteger requestCount = new AtomicInteger();
+            moveRows(0);
+            Function<BoundStatement, String> refusalRule = _ -> {
+                int requestNumber = requestCount.incrementAndGet();
+                if (requestNumber % 5 == 0 && requestNumber < 50) {
+                    moveRows(requestNumber);
+                }
+                return requestNumber == 12 ? "injected" : null;
+            };
+            Path path = directory.resolve("rows.csv");
+
+            part = new TablePart(1, 2);
+            assertThatThrownBy(() -> exportView("by_depot", path, false, refusalRule))
+                    .hasMessageContaining("injected");
+            List<String> lines = new ArrayList<>(exportView("by_depot", path, true, refusalRule));
+            moveRows(1);
+            part = new TablePart(2, 2);
+            lines.addAll(exportView("by_depot", path, false, refusalRule));
+
+            assertThat(lines)
+                    .filteredOn(line -> !line.contains("depot"))
+                    .extracting(line -> Integer.valueOf(line.split(",", -1)[1]))
+                    .containsExactlyInAnyOrderElementsOf(
+                            IntStream.range(0, MOVING_ROW_COUNT).boxed().toList());
+        }
+    }
+
+    @Test
+    void roleWithoutAGrantOnTheBaseTableReadsTheView(@TempDir Path directory) throws Exception {
+        Path path = directory.resolve("rows.csv");
+        Path passwordFile = Files.writeString(directory.resolve("password"), "secret");
+        try (ProcessCluster cluster =
+                ProcessCluster.startCluster("view-grant-export", 1, 2, ProcessCluster.REQUIRE_CREDENTIALS)) {
+            cluster.runCommand("shell", "--cluster-directory", cluster.getClusterDirectory(), "-e", """
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy'};
+                    CREATE TABLE k.loads (id int PRIMARY KEY, depot int);
+                    INSERT INTO k.loads (id, depot) VALUES (1, 2);
+                    CREATE MATERIALIZED VIEW k.by_depot AS SELECT * FROM k.loads WHERE depot IS NOT NULL PRIMARY KEY (depot, id);
+                    CREATE ROLE reader WITH PASSWORD = 'secret' AND LOGIN = true;
+                    GRANT SELECT ON k.by_depot TO reader;
+                    """)
+                    .assertSuccess();
+
+            CommandResult result = cluster.runCommand(
+                    "export",
+                    "--trusted-certificate=" + cluster.getClusterDirectory().resolve("ca.crt"),
+                    "--username=reader",
+                    "--password-file",
+                    passwordFile,
+                    "--table=k.by_depot",
+                    path);
+
+            assertThat(result.assertSuccess().errorOutput()).contains("without SELECT on the base table");
+            assertThat(Files.readAllLines(path)).hasSize(2).endsWith("2,1");
+        }
+    }
+
+    private synchronized void moveRows(int depotOffset) {
+        session.execute(IntStream.range(0, MOVING_ROW_COUNT)
+                .mapToObj(id -> "UPDATE k.loads SET depot = %d WHERE id = %d;".formatted(id + depotOffset, id))
+                .collect(Collectors.joining(" ", "BEGIN UNLOGGED BATCH ", " APPLY BATCH")));
+        awaitView("by_depot");
     }
 
     private static String refuseLaterViewPage(BoundStatement request) {
@@ -178,7 +263,7 @@ class BusyViewExportIT {
         var exporter = new Exporter(
                 new RetryingSession(proxy, ProcessCluster.TIMEOUT),
                 TableLayout.loadLayout(session, "k", viewName).withExpiryColumns(),
-                new ExportOptions(FileFormat.CSV, List.of(), TablePart.WHOLE, false, false),
+                new ExportOptions(FileFormat.CSV, List.of(), part, false, false, scansView),
                 new PrintWriter(new StringWriter()));
         try (ExportOutput output = ExportOutput.openFile(path)) {
             exporter.exportRows(output, 2, isResumed);
