@@ -5,7 +5,6 @@ import io.rangeview.coordinator.read.BaseReader;
 import io.rangeview.coordinator.read.ChangeReader;
 import io.rangeview.coordinator.read.ReferenceHandler;
 import io.rangeview.coordinator.read.ReplacedValues;
-import io.rangeview.request.CutOperation;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.Reply;
@@ -103,10 +102,16 @@ final class RequestHandler {
                         done -> withReplica(
                                 range, done, replica -> changeReader.readChanges(replica, read, deadlineNanos, done)));
             case RangeRequest.CutPaging paging
-            when paging.operation() == CutOperation.LIST_CHANGES ->
+            when paging.operation().listsChanges() ->
                 admitRead(
                         callback,
-                        done -> viewReader.listKeyChanges(paging.read(), paging.sinceMicros(), deadlineNanos, done));
+                        done -> viewReader.listKeyChanges(
+                                paging.read(),
+                                paging.operation(),
+                                paging.sinceMicros(),
+                                paging.rowIds(),
+                                deadlineNanos,
+                                done));
             case RangeRequest.CutPaging paging ->
                 callback.accept(viewReader.applyCutOperation(paging.read(), paging.operation(), paging.sinceMicros()));
             case RangeRequest.SnapshotRelease release -> {

@@ -66,13 +66,13 @@ record SealedCut(
 
     @Override
     public RetainedCut retainSnapshots() {
-        var _ = runOnAllSnapshots(request, CutOperation.RETAIN, 0);
+        var _ = runOnAllSnapshots(request, CutOperation.RETAIN, 0, List.of());
         return snapshots;
     }
 
     @Override
     public CompletableFuture<Void> resumeSnapshots() {
-        return runOnAllSnapshots(request, CutOperation.RESUME, 0).thenAccept(_ -> {});
+        return runOnAllSnapshots(request, CutOperation.RESUME, 0, List.of()).thenAccept(_ -> {});
     }
 
     @Override
@@ -80,8 +80,26 @@ record SealedCut(
         return queryHistory(
                         earlierCut,
                         Long.MAX_VALUE,
-                        sinceMicros -> runOnAllSnapshots(request, CutOperation.CHECK_DELETES, sinceMicros))
+                        sinceMicros -> runOnAllSnapshots(request, CutOperation.CHECK_DELETES, sinceMicros, List.of()))
                 .thenApply(Optional::isPresent);
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<ViewKeyChange>>> listChangesOfRemovedRows(
+            RetainedCut earlierCut, List<Long> removedRowIds) {
+        int maxResultBytes = UNRESERVED_CHANGE_BYTES / snapshots.members().size();
+        return queryHistory(
+                earlierCut,
+                Long.MAX_VALUE,
+                sinceMicros -> listChanges(CutOperation.LIST_DELETES, sinceMicros, List.of(), maxResultBytes)
+                        .thenCompose(deletes -> {
+                            List<Long> rowIds = Stream.concat(
+                                            deletes.stream().map(ViewKeyChange::rowId), removedRowIds.stream())
+                                    .toList();
+                            return listChanges(CutOperation.LIST_INSERTS, sinceMicros, rowIds, maxResultBytes)
+                                    .thenApply(inserts -> Stream.concat(deletes.stream(), inserts.stream())
+                                            .toList());
+                        }));
     }
 
     @Override
@@ -92,13 +110,21 @@ record SealedCut(
         return queryHistory(
                 earlierCut,
                 originMicros,
-                sinceMicros -> listChanges(sinceMicros, UNRESERVED_CHANGE_BYTES / snapshotCount)
+                sinceMicros -> listChanges(
+                                CutOperation.LIST_CHANGES,
+                                sinceMicros,
+                                List.of(),
+                                UNRESERVED_CHANGE_BYTES / snapshotCount)
                         .thenApply(evaluator)
                         .exceptionallyCompose(failure -> failure.getCause() instanceof RequestException cause
                                         && cause.getKind() == RequestException.Kind.EXPIRED_PAGE
                                 ? router.runWithKeyChangeMemory(
                                         peakBytes,
-                                        () -> listChanges(sinceMicros, MAX_CHANGE_BYTES_PER_SNAPSHOT)
+                                        () -> listChanges(
+                                                        CutOperation.LIST_CHANGES,
+                                                        sinceMicros,
+                                                        List.of(),
+                                                        MAX_CHANGE_BYTES_PER_SNAPSHOT)
                                                 .thenApply(evaluator))
                                 : CompletableFuture.failedFuture(failure)));
     }
@@ -108,8 +134,9 @@ record SealedCut(
         router.releaseSnapshots(snapshots.listIds());
     }
 
-    private CompletableFuture<List<ViewKeyChange>> listChanges(long sinceMicros, int maxResultBytes) {
-        return runOnAllSnapshots(request.withMaxResultBytes(maxResultBytes), CutOperation.LIST_CHANGES, sinceMicros)
+    private CompletableFuture<List<ViewKeyChange>> listChanges(
+            CutOperation operation, long sinceMicros, List<Long> rowIds, int maxResultBytes) {
+        return runOnAllSnapshots(request.withMaxResultBytes(maxResultBytes), operation, sinceMicros, rowIds)
                 .thenApply(this::decodeChanges);
     }
 
@@ -138,8 +165,11 @@ record SealedCut(
                         .count()
                 == 1;
         long marginMicros = hasOneClock ? 0 : ClusterClock.MAX_DIFFERENCE_MICROS;
-        // A lagging replica has not recorded the changes that the earlier cut already reflects.
-        boolean mayLag = !hasOneClock && snapshots.getProvenMicros() - marginMicros < earlierCut.getOpenMicros();
+        // A lagging replica has not recorded the changes that the earlier cut already reflects. A serial cut has all
+        // earlier writes, by any clock.
+        boolean mayLag = !hasOneClock
+                && !request.isSerial()
+                && snapshots.getProvenMicros() - marginMicros < earlierCut.getOpenMicros();
         if (sealFailure != null || !hasAllRanges || mayLag) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -150,11 +180,12 @@ record SealedCut(
     }
 
     private CompletableFuture<List<ReadResult>> runOnAllSnapshots(
-            ReadRequest template, CutOperation operation, long sinceMicros) {
+            ReadRequest template, CutOperation operation, long sinceMicros, List<Long> rowIds) {
         List<CompletableFuture<@Nullable ReadResult>> results = new ArrayList<>();
         for (SnapshotId id : snapshots.listIds()) {
             ReadRequest read = template.withSnapshots(SnapshotRetention.CUT, List.of(id));
-            results.add(router.startRead(id.viewRange(), new RangeRequest.CutPaging(read, operation, sinceMicros)));
+            results.add(
+                    router.startRead(id.viewRange(), new RangeRequest.CutPaging(read, operation, sinceMicros, rowIds)));
         }
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> results.stream()

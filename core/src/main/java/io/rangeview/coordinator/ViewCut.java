@@ -27,6 +27,13 @@ public interface ViewCut {
     CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut);
 
     /**
+     * Returns, with plain keys and in any order, at least the deletes in the cut's partitions since {@code earlierCut}, and the inserts of their rows and of {@code removedRowIds}.
+     * The result is empty if a replica lacks that history, or the list is too long to need no memory reservation.
+     */
+    CompletableFuture<Optional<List<ViewKeyChange>>> listChangesOfRemovedRows(
+            RetainedCut earlierCut, List<Long> removedRowIds);
+
+    /**
      * Passes to {@code evaluator}, with plain keys and in any order, at least the changes of the cut's partitions since {@code earlierCut} and since the cluster time
      * {@code originMicros}. The result is empty if a replica lacks that history, or the node has no memory for it in time. The list is counted only until {@code evaluator} returns.
      */

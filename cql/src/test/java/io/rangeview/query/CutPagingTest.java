@@ -132,6 +132,37 @@ final class CutPagingTest {
         readPage(100);
 
         assertThat(ids).containsExactly(1, 2, 4, 3, 5, 6, 7, 8, 9);
+        assertThat(fixture.database.fullChangeListCount).isZero();
+    }
+
+    @ParameterizedTest(name = "a row has crossed: {0}")
+    @ValueSource(booleans = {false, true})
+    void takesASerialCutIfTheSnapshotsAreLostAndTheReplicasMayLag(boolean hasCrossing) {
+        fixture.database.mayReplicasLag = true;
+        startHistory();
+        readPage(2);
+        moveRow(hasCrossing ? 1 : 0, hasCrossing ? 2 : 1);
+        expireCut(true);
+
+        if (hasCrossing) {
+            assertThatThrownBy(() -> readPage(100)).hasMessageContaining("start again from the first page");
+        } else {
+            readPage(100);
+            assertThat(ids).isEqualTo(ALL_IDS);
+        }
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "start again from the first page")
+    void continuesWithoutHistoryAndSnapshotsAfterAnInsertAmongTheEarlierKeys() {
+        readPage(2);
+        moveRow(0, 1);
+        expireCut(true);
+
+        readPage(100);
+
+        assertThat(ids).isEqualTo(ALL_IDS);
     }
 
     @ParameterizedTest(name = "a processed row returns: {0}")

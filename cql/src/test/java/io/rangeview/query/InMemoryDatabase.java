@@ -41,11 +41,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -101,6 +103,12 @@ final class InMemoryDatabase implements Database {
 
     /** Whether cuts list their key changes, which must be those of a view without buckets. */
     boolean hasKeyHistory;
+
+    /** Whether only a serial cut lists them, as on a replica that may lag behind the earlier cut. */
+    boolean mayReplicasLag;
+
+    /** The calls that can need a memory reservation. */
+    int fullChangeListCount;
 
     boolean isClockSynchronized = true;
     long timeUncertaintyMicros;
@@ -308,13 +316,14 @@ final class InMemoryDatabase implements Database {
             CutKeys keys = CutKeys.fromPlainKeys(view, keyRanges, localMetadata.getLayout());
             return new InMemoryCut(
                     range.retainViewSnapshot(view.id()),
-                    key -> ViewBuckets.findBuckets(view) != null || keys.containsKey(key));
+                    key -> ViewBuckets.findBuckets(view) != null || keys.containsKey(key),
+                    request.isSerial());
         });
     }
 
     @Override
     public ViewCut findViewCut(ReadRequest request, RetainedCut cut) {
-        return new InMemoryCut(cut.listIds().getFirst(), _ -> true);
+        return new InMemoryCut(cut.listIds().getFirst(), _ -> true, request.isSerial());
     }
 
     void loseSnapshots() {
@@ -325,8 +334,10 @@ final class InMemoryDatabase implements Database {
     private final class InMemoryCut implements ViewCut {
         private final SnapshotId id;
         private final Predicate<byte[]> keyFilter;
+        private final boolean isSerial;
 
-        InMemoryCut(SnapshotId id, Predicate<byte[]> keyFilter) {
+        InMemoryCut(SnapshotId id, Predicate<byte[]> keyFilter, boolean isSerial) {
+            this.isSerial = isSerial;
             this.id = id;
             this.keyFilter = keyFilter;
         }
@@ -360,10 +371,28 @@ final class InMemoryDatabase implements Database {
         @Override
         public <T> CompletableFuture<Optional<T>> evaluateKeyChanges(
                 RetainedCut earlierCut, long originMicros, Function<List<ViewKeyChange>, T> evaluator) {
-            return CompletableFuture.completedFuture(Optional.of(Math.min(originMicros, earlierCut.getProvenMicros()))
-                    .filter(_ -> hasKeyHistory)
-                    .map(range::listKeyChanges)
+            fullChangeListCount++;
+            return CompletableFuture.completedFuture(listChanges(Math.min(originMicros, earlierCut.getProvenMicros()))
                     .map(evaluator));
+        }
+
+        @Override
+        public CompletableFuture<Optional<List<ViewKeyChange>>> listChangesOfRemovedRows(
+                RetainedCut earlierCut, List<Long> removedRowIds) {
+            return CompletableFuture.completedFuture(listChanges(earlierCut.getProvenMicros())
+                    .map(changes -> {
+                        Set<Long> rowIds = new HashSet<>(removedRowIds);
+                        changes.stream().filter(ViewKeyChange::isDelete).forEach(change -> rowIds.add(change.rowId()));
+                        return changes.stream()
+                                .filter(change -> rowIds.contains(change.rowId()))
+                                .toList();
+                    }));
+        }
+
+        private Optional<List<ViewKeyChange>> listChanges(long sinceMicros) {
+            return hasKeyHistory && (isSerial || !mayReplicasLag)
+                    ? Optional.of(range.listKeyChanges(sinceMicros))
+                    : Optional.empty();
         }
 
         @Override

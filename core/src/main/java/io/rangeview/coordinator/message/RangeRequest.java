@@ -79,12 +79,16 @@ public sealed interface RangeRequest extends Encodable {
      * Applies {@code operation} to the snapshot of a cut that {@code read} names. It needs feature version 7.
      *
      * @param sinceMicros the cluster time at which the history of {@code operation} starts, or 0 if it needs none
+     * @param rowIds the rows of {@link CutOperation#LIST_INSERTS}, otherwise empty
      */
-    record CutPaging(ReadRequest read, CutOperation operation, long sinceMicros) implements RangeRequest {
+    record CutPaging(ReadRequest read, CutOperation operation, long sinceMicros, List<Long> rowIds)
+            implements RangeRequest {
         @Override
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(CUT_PAGING_TAG));
-            writer.writeEnum(operation).writeLong(sinceMicros);
+            writer.writeEnum(operation)
+                    .writeLong(sinceMicros)
+                    .writeList(rowIds, (rowId, output) -> output.writeLong(rowId));
         }
     }
 
@@ -151,7 +155,11 @@ public sealed interface RangeRequest extends Encodable {
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
             case CUT_SEAL_TAG -> new CutSeal(ReadRequest.readFrom(reader), reader.readList(ByteReader::readVarLong));
             case CUT_PAGING_TAG ->
-                new CutPaging(ReadRequest.readFrom(reader), reader.readEnum(CutOperation.values()), reader.readLong());
+                new CutPaging(
+                        ReadRequest.readFrom(reader),
+                        reader.readEnum(CutOperation.values()),
+                        reader.readLong(),
+                        reader.readList(ByteReader::readLong));
             case SNAPSHOT_RELEASE_TAG -> new SnapshotRelease(SnapshotId.readFrom(reader));
             case SCHEMA_BARRIER_TAG -> new SchemaBarrier(reader.readVarLong());
             case LARGE_COLUMNS_TAG -> new LargeColumnsRead(reader.readVarInt());

@@ -23,6 +23,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.table.read.ReadThrottle;
+import io.rangeview.view.paging.KeyChangeLog;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import java.util.Arrays;
@@ -183,14 +184,21 @@ public final class ViewReader {
                                         .allowsPreviousSnapshot(
                                                 snapshot, gate.getStatus(view.id(), range), maxStalenessNanos))
                         && retainCut(id, reader, maxStalenessNanos, true);
-            case LIST_CHANGES -> throw new IllegalArgumentException("LIST_CHANGES needs listKeyChanges");
+            case LIST_CHANGES, LIST_DELETES, LIST_INSERTS ->
+                throw new IllegalArgumentException(operation + " needs listKeyChanges");
             case CHECK_DELETES -> snapshot.getKeyRanges().stream().noneMatch(keys -> mayHaveDeleted(keys, sinceMicros));
         };
         return isSuccessful ? Reply.DONE : new Reply.Failure(RequestException.createExpiredPage());
     }
 
-    /** Answers {@link CutOperation#LIST_CHANGES}. */
-    public void listKeyChanges(ReadRequest request, long sinceMicros, long deadlineNanos, Consumer<Reply> callback) {
+    /** Answers an {@code operation} that {@linkplain CutOperation#listsChanges lists changes}. */
+    public void listKeyChanges(
+            ReadRequest request,
+            CutOperation operation,
+            long sinceMicros,
+            List<Long> rowIds,
+            long deadlineNanos,
+            Consumer<Reply> callback) {
         ViewSnapshot snapshot =
                 retainedSnapshots.renewSnapshot(request.snapshotIds().getFirst());
         RangeLayout layout = shardMetadata.get().getLayout();
@@ -204,6 +212,7 @@ public final class ViewReader {
                                     layout,
                                     sinceMicros,
                                     runtime.clusterClock(),
+                                    KeyChangeLog.createFilter(operation, rowIds),
                                     request.maxResultBytes());
             return changes == null
                     ? new Reply.Failure(RequestException.createExpiredPage())

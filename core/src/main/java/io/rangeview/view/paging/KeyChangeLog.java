@@ -3,11 +3,13 @@ package io.rangeview.view.paging;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.CutKeys;
+import io.rangeview.request.CutOperation;
 import io.rangeview.request.ViewKeyChange;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The latest inserts and deletes of one node's views whose rows can move. Times are those of {@link MoveHistory}. Thread-safe. */
@@ -23,15 +25,34 @@ public final class KeyChangeLog {
     private long evictedMicros = Long.MIN_VALUE;
     private long byteCount;
 
-    /** Each entry is a time and a {@link ViewKeyChange}. None is after {@code latestMicros}. */
+    /** Each entry has a time, a row ID, whether it is a delete, and a key. None is after {@code latestMicros}. */
     private record Chunk(byte[] entries, long latestMicros) {}
+
+    /** Selects changes without their keys, which are then not decoded. */
+    public interface Filter {
+        boolean matchesChange(long rowId, boolean isDelete);
+    }
+
+    /** {@code operation} must {@linkplain CutOperation#listsChanges list changes}. */
+    public static Filter createFilter(CutOperation operation, List<Long> rowIds) {
+        LongHashSet rowIdSet = new LongHashSet();
+        rowIdSet.addAll(rowIds);
+        return switch (operation) {
+            case LIST_DELETES -> (_, isDelete) -> isDelete;
+            case LIST_INSERTS -> (rowId, isDelete) -> !isDelete && rowIdSet.contains(rowId);
+            default -> (_, _) -> true;
+        };
+    }
 
     /** Takes the rows of a live frame. */
     public synchronized void addRows(List<RowMutation> rows, long nowMicros) {
         latestMicros = Math.max(latestMicros, nowMicros);
         for (RowMutation row : rows) {
             if (row.baseKeyHash() != RowMutation.NO_HASH) {
-                new ViewKeyChange(row.key(), row.getRowId(), row.record() == null).writeTo(writer.writeLong(nowMicros));
+                writer.writeLong(nowMicros)
+                        .writeLong(row.getRowId())
+                        .writeBoolean(row.record() == null)
+                        .writeBytes(row.key());
             }
             if (writer.getLength() >= CHUNK_BYTES) {
                 finishChunk();
@@ -40,7 +61,7 @@ public final class KeyChangeLog {
     }
 
     /** Returns the encoded changes of {@code keys} from {@code sinceMicros} on, or null if some are evicted or they exceed {@code maxResultBytes}. */
-    public byte @Nullable [] encodeChanges(CutKeys keys, long sinceMicros, int maxResultBytes) {
+    public byte @Nullable [] encodeChanges(CutKeys keys, long sinceMicros, Filter filter, int maxResultBytes) {
         List<Chunk> recentChunks = listChunks(sinceMicros);
         if (recentChunks == null) {
             return null;
@@ -50,9 +71,15 @@ public final class KeyChangeLog {
             ByteReader reader = new ByteReader(chunk.entries());
             while (reader.hasRemaining()) {
                 long timeMicros = reader.readLong();
-                ViewKeyChange change = ViewKeyChange.readFrom(reader);
-                if (timeMicros >= sinceMicros && keys.containsKey(change.key())) {
-                    change.writeTo(result);
+                long rowId = reader.readLong();
+                boolean isDelete = reader.readBoolean();
+                if (timeMicros < sinceMicros || !filter.matchesChange(rowId, isDelete)) {
+                    reader.skip(reader.readCount());
+                    continue;
+                }
+                byte[] key = reader.readBytes();
+                if (keys.containsKey(key)) {
+                    new ViewKeyChange(key, rowId, isDelete).writeTo(result);
                 }
             }
             if (result.getLength() > maxResultBytes) {

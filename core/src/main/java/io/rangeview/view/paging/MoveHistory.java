@@ -187,6 +187,7 @@ public final class MoveHistory {
             RangeLayout layout,
             long sinceClusterMicros,
             ClusterClock clock,
+            KeyChangeLog.Filter filter,
             int maxResultBytes) {
         long sinceMicros = Long.MAX_VALUE;
         for (KeyRange keys : keyRanges) {
@@ -197,7 +198,7 @@ public final class MoveHistory {
             }
             sinceMicros = Math.min(sinceMicros, recordedMicros.getAsLong());
         }
-        return keyChangeLog.encodeChanges(new CutKeys(keyRanges), sinceMicros, maxResultBytes);
+        return keyChangeLog.encodeChanges(new CutKeys(keyRanges), sinceMicros, filter, maxResultBytes);
     }
 
     public KeyChangeLog getKeyChangeLog() {

@@ -23,7 +23,6 @@ import io.rangeview.simulation.cluster.StoredRows;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.read.ReferencingResult;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,7 +166,6 @@ final class ViewCutTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[proof soon after the loss of a snapshot]")
     void provesThatNoRowHasMovedSoonAfterTheLossOfASnapshot() {
         createView(1, false, 10);
         cluster.runFor(Duration.ofSeconds(10));
@@ -182,7 +180,7 @@ final class ViewCutTest {
                 .stop();
         cluster.runFor(Duration.ofSeconds(1));
 
-        boolean isProvenEarly = cluster.waitFor(openCut().hasAllKeysOf(retained));
+        boolean isProvenEarly = cluster.waitFor(openCut(true).hasAllKeysOf(retained));
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isTrue();
@@ -227,6 +225,49 @@ final class ViewCutTest {
                 .allMatch(change -> KeyRange.ofPrefix(RowKeys.encodeRowKey(
                                 view, List.of(Values.encodeInt(change.isDelete() ? 0 : 1)), List.of()))
                         .contains(change.key()));
+    }
+
+    @Test
+    void serialCutListsAMoveThatTheEarlierCutLacksAtOnce() {
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        writeRow(0, 1);
+
+        assertThat(cluster.waitFor(openCut(true).listChangesOfRemovedRows(retained, List.of()))
+                        .orElseThrow())
+                .extracting(ViewKeyChange::isDelete)
+                .containsOnly(true, false);
+    }
+
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {1, 3})
+    void listsOnlyTheInsertsOfRemovedRows(int bucketCount) {
+        createView(bucketCount, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        writeRow(ROW_COUNT, 0);
+        cluster.runFor(Duration.ofSeconds(10));
+        long removedRowId = cluster.waitFor(openCut().evaluateKeyChanges(retained, Long.MAX_VALUE, List::getFirst))
+                .orElseThrow()
+                .rowId();
+        IntStream.rangeClosed(1, 1500).forEach(index -> writeRow(ROW_COUNT + index, 0));
+        writeRow(0, 1);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        List<ViewKeyChange> changes = cluster.waitFor(
+                        openCut().listChangesOfRemovedRows(retained, List.of(removedRowId)))
+                .orElseThrow();
+
+        long movedRowId = changes.stream()
+                .filter(ViewKeyChange::isDelete)
+                .findFirst()
+                .orElseThrow()
+                .rowId();
+        assertThat(changes)
+                .filteredOn(change -> !change.isDelete())
+                .extracting(ViewKeyChange::rowId)
+                .containsOnly(movedRowId, removedRowId);
     }
 
     @Test
@@ -311,8 +352,12 @@ final class ViewCutTest {
     }
 
     private ViewCut openCut() {
+        return openCut(false);
+    }
+
+    private ViewCut openCut(boolean isSerial) {
         return cluster.waitFor(cluster.call(cluster.getMachine(0), node -> {
-            CutRead read = createRead(node, false, false);
+            CutRead read = createRead(node, false, isSerial);
             return node.getDatabase().openViewCut(read.request(), read.keyRanges());
         }));
     }

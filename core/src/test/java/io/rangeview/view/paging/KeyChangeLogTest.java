@@ -3,6 +3,7 @@ package io.rangeview.view.paging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.CutKeys;
+import io.rangeview.request.CutOperation;
 import io.rangeview.request.ViewKeyChange;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -15,6 +16,9 @@ final class KeyChangeLogTest {
     private static final KeyRange KEYS = RowKeys.getTokenKeyRange(1, 5, 5);
     private static final CutKeys CUT_KEYS = new CutKeys(List.of(KEYS));
 
+    private static final KeyChangeLog.Filter ALL_CHANGES =
+            KeyChangeLog.createFilter(CutOperation.LIST_CHANGES, List.of());
+
     private final KeyChangeLog log = new KeyChangeLog();
 
     @Test
@@ -23,7 +27,7 @@ final class KeyChangeLogTest {
         addDelete(KEYS.end(), 10);
         addDelete(KEYS.start(), 10);
 
-        assertThat(log.encodeChanges(CUT_KEYS, 10, Integer.MAX_VALUE))
+        assertThat(log.encodeChanges(CUT_KEYS, 10, ALL_CHANGES, Integer.MAX_VALUE))
                 .isEqualTo(new ViewKeyChange(KEYS.start(), 1, true).toBytes());
     }
 
@@ -34,8 +38,10 @@ final class KeyChangeLogTest {
             addDelete(Arrays.copyOf(KEYS.end(), 50_000), 20 + index);
         }
 
-        assertThat(log.encodeChanges(CUT_KEYS, 10, Integer.MAX_VALUE)).isNull();
-        assertThat(log.encodeChanges(CUT_KEYS, 200, Integer.MAX_VALUE)).isEmpty();
+        assertThat(log.encodeChanges(CUT_KEYS, 10, ALL_CHANGES, Integer.MAX_VALUE))
+                .isNull();
+        assertThat(log.encodeChanges(CUT_KEYS, 200, ALL_CHANGES, Integer.MAX_VALUE))
+                .isEmpty();
     }
 
     private void addDelete(byte[] key, long timeMicros) {

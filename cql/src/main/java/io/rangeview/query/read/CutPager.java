@@ -33,8 +33,7 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     CompletableFuture<ScannedPage> readLaterPage(CutCursor cursor) {
         ViewCut previousCut = cuts.findCut(cursor.cut());
         if (cuts.attempt().verifiesEarlierRows()) {
-            return replaceCut(
-                    previousCut, cut -> new CutComparison(cuts, start, cursor, previousCut, cut).compareCuts());
+            return replaceUnusableCut(previousCut, cursor);
         }
         if (!isRefreshDue(cursor.cut())) {
             return continueCut(previousCut, cursor);
@@ -43,6 +42,23 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
                 .exceptionallyCompose(failure -> isCutUnusable(failure)
                         ? continueCut(previousCut, cursor)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The history of another replica counts within the clock margin only in a serial cut, so that is tried before a refusal. */
+    private CompletableFuture<ScannedPage> replaceUnusableCut(ViewCut previousCut, CutCursor cursor) {
+        return replaceCut(previousCut, cut -> new CutComparison(cuts, start, cursor, previousCut, cut).compareCuts())
+                .exceptionallyCompose(failure -> {
+                    if (!Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
+                            || cuts.attempt().execution().options().isSerial()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    CutScanner serialCuts =
+                            new CutScanner(cuts.select(), cuts.attempt().createSerialAttempt(), cuts.ranges());
+                    return new CutPager(serialCuts, start, scanner)
+                            .replaceCut(previousCut, cut -> checkKeyChanges(cursor, cut))
+                            .exceptionallyCompose(serialFailure -> CompletableFuture.failedFuture(
+                                    isCutUnusable(serialFailure) ? failure : serialFailure));
+                });
     }
 
     private boolean isRefreshDue(RetainedCut cut) {

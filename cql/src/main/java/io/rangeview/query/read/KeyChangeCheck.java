@@ -24,6 +24,7 @@ final class KeyChangeCheck {
     private final ViewCut newCut;
     private final NavigableMap<byte[], KeyRange> earlierRangesByStart;
     private final NavigableMap<byte[], KeyRange> laterRangesByStart;
+    private boolean hasSeenCrossing;
 
     /**
      * What the changes since the cursor's cut show.
@@ -43,28 +44,42 @@ final class KeyChangeCheck {
 
     /** The result has the removed rows of the new cut. It is empty if a row may have crossed. */
     CompletableFuture<Optional<RemovedRows>> checkChanges() {
+        return checkShortLists()
+                .thenCompose(removedRows -> removedRows.isPresent() || hasSeenCrossing
+                        ? CompletableFuture.completedFuture(removedRows)
+                        : newCut.evaluateKeyChanges(cursor.cut(), Long.MAX_VALUE, this::summarizeChanges)
+                                .thenCompose(summary -> summary.map(this::checkUnlistedRows)
+                                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))));
+    }
+
+    /** As {@link #checkChanges}, but the result is also empty if the proof needs a memory reservation. */
+    CompletableFuture<Optional<RemovedRows>> checkShortLists() {
+        if (!cursor.removedRows().isComplete()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
         // The time of a partition's last delete needs no list, and outlasts its changes.
         CompletableFuture<Boolean> hasAllKeys = cursor.removedRows().equals(RemovedRows.NONE)
                 ? newCut.hasAllKeysOf(cursor.cut())
                 : CompletableFuture.completedFuture(false);
         return hasAllKeys.thenCompose(isProven -> isProven
                 ? CompletableFuture.completedFuture(Optional.of(RemovedRows.NONE))
-                : newCut.evaluateKeyChanges(cursor.cut(), Long.MAX_VALUE, this::summarizeChanges)
-                        .thenCompose(summary -> summary.map(this::checkUnlistedRows)
-                                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))));
+                : newCut.listChangesOfRemovedRows(
+                                cursor.cut(), cursor.removedRows().rowIds())
+                        .thenApply(
+                                changes -> changes.map(this::summarizeChanges).map(ChangeSummary::removedRows)));
     }
 
     private ChangeSummary summarizeChanges(List<ViewKeyChange> changes) {
         RemovedRows removedRows = cursor.removedRows();
         Set<Long> earlierDeletes = selectRowIds(changes, earlierRangesByStart, true);
         Set<Long> laterInserts = selectRowIds(changes, laterRangesByStart, false);
-        boolean hasCrossing = !Collections.disjoint(laterInserts, earlierDeletes)
+        hasSeenCrossing = !Collections.disjoint(laterInserts, earlierDeletes)
                 || !Collections.disjoint(laterInserts, removedRows.rowIds())
                 || !Collections.disjoint(
                         selectRowIds(changes, earlierRangesByStart, false),
                         selectRowIds(changes, laterRangesByStart, true));
         return new ChangeSummary(
-                hasCrossing
+                hasSeenCrossing
                         ? null
                         : removedRows.addRows(earlierDeletes, cursor.cut().getProvenMicros()),
                 laterInserts.size() > MAX_HELD_INSERT_COUNT ? null : laterInserts);

@@ -44,9 +44,7 @@ record PageAttempt(
     PageAttempt findNextAttempt(Throwable failure) {
         if (Failures.hasKind(failure, RequestException.Kind.UNPROVEN_EXPIRY)
                 && !execution.options().isSerial()) {
-            Execution serialExecution =
-                    execution.withOptions(execution.options().withSerialConsistency());
-            return new PageAttempt(serialExecution, deadlineNanos, 0, false, List.of());
+            return createSerialAttempt();
         }
         if (!(Failures.getCause(failure) instanceof PageRestartException restart)) {
             return null;
@@ -63,6 +61,11 @@ record PageAttempt(
             case PageRestartException.UnretainedEnd(KeyRange keys) ->
                 retainsAllSnapshots() ? null : withUnretainedEnd(keys.start());
         };
+    }
+
+    PageAttempt createSerialAttempt() {
+        Execution serialExecution = execution.withOptions(execution.options().withSerialConsistency());
+        return new PageAttempt(serialExecution, deadlineNanos, 0, false, List.of());
     }
 
     /** Returns whether an earlier attempt has shown that the read of {@code keys} must retain its snapshot. */
