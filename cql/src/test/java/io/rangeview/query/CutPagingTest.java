@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Paged reads of depot 1, with the rows 1 to 4, and of depot 2, with the rows 5 to 8. */
 final class CutPagingTest {
     private static final String QUERY = "SELECT id FROM by_depot WHERE depot IN (1, 2)";
+    private static final String SCAN = "SELECT id FROM by_depot";
     private static final Duration LONG_PAUSE = Duration.ofSeconds(9);
     private static final List<Object> ALL_IDS = List.of(1, 2, 3, 4, 5, 6, 7, 8);
 
@@ -26,6 +27,7 @@ final class CutPagingTest {
             "CREATE MATERIALIZED VIEW by_depot AS SELECT * FROM loads WHERE depot IS NOT NULL PRIMARY KEY (depot, id)",
             "CREATE MATERIALIZED VIEW by_arrival AS SELECT * FROM loads WHERE depot IS NOT NULL AND arrival IS NOT NULL PRIMARY KEY (depot, arrival, id)");
     private final List<Object> ids = new ArrayList<>();
+    private final List<String> warnings = new ArrayList<>();
     private String query = QUERY;
     private byte[] pagingState;
 
@@ -41,6 +43,11 @@ final class CutPagingTest {
                 QUERY + " PER PARTITION LIMIT 7",
                 QUERY + " AND arrival >= 0 ALLOW FILTERING",
                 QUERY + " GROUP BY depot, id",
+                SCAN,
+                SCAN + " WHERE token(depot) > -9223372036854775807",
+                SCAN + " WHERE arrival >= 0 ALLOW FILTERING",
+                SCAN + " PER PARTITION LIMIT 7",
+                SCAN + " GROUP BY depot, id",
                 "SELECT id FROM by_arrival WHERE depot IN (1, 2)",
                 "SELECT id FROM by_arrival WHERE depot IN (1, 2) AND arrival IN (0, 1)"
             })
@@ -246,6 +253,68 @@ final class CutPagingTest {
         assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
     }
 
+    @ParameterizedTest(name = "lost snapshots: {0}")
+    @ValueSource(booleans = {false, true})
+    void scanThatOutlastsItsCutAfterACrossingWarnsOnceAndReadsTheCurrentRows(boolean losesSnapshots) {
+        query = SCAN;
+        startHistory();
+        readPage(2);
+        moveRow(1, 2);
+        expireCut(losesSnapshots);
+
+        readPage(2);
+        assertThat(warnings).singleElement().asString().contains("missing or repeated");
+        fixture.executeQuery("DELETE FROM loads WHERE id = 8");
+        readPage(100);
+
+        assertThat(ids).contains(2, 3, 4, 5, 6, 7).doesNotContain(8);
+        assertThat(warnings).hasSize(1);
+        assertThat(fixture.database.fullChangeListCount).isZero();
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @Test
+    void scanTakesANewCutWithoutAWarningIfNoRowHasCrossed() {
+        query = SCAN;
+        startHistory();
+        readPage(2);
+        moveRow(9, 2);
+        fixture.executeQuery("DELETE FROM loads WHERE id = 8");
+        expireCut(false);
+        readPage(2);
+        moveRow(1, 2);
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2, 3, 4, 5, 6, 7, 9);
+        assertThat(warnings).isEmpty();
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[ids of a scan that outlasts its cut]")
+    void scanThatOutlastsItsCutReturnsEachRowOnce() {
+        query = SCAN;
+        readPage(2);
+        moveRow(1, 2);
+        expireCut(false);
+
+        readPage(100);
+
+        assertThat(ids).as("ids of a scan that outlasts its cut").containsExactlyInAnyOrderElementsOf(ALL_IDS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[ids of a scan with a mutable clustering key]")
+    void scanOfAViewWithAMutableClusteringKeyReturnsEachRowOnce() {
+        query = "SELECT id FROM by_arrival";
+        readPage(4);
+        moveRow(1, 2);
+
+        readPage(100);
+
+        assertThat(ids).as("ids of a scan with a mutable clustering key").containsExactlyInAnyOrderElementsOf(ALL_IDS);
+    }
+
     /** Ends with a page that has only row 1. */
     private void removeMoreRowsThanAPagingStateLists() {
         fixture.database.maxRowsPerRead = Integer.MAX_VALUE;
@@ -278,6 +347,7 @@ final class CutPagingTest {
     private void readPage(int pageSize) {
         QueryResult.Rows page = fixture.selectPage(query, pageSize, pagingState);
         QueryFixture.decodeRows(page).forEach(row -> ids.add(row.getFirst()));
+        warnings.addAll(page.warnings());
         pagingState = page.pagingState();
     }
 }

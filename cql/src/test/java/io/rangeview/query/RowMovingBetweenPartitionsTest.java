@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.SnapshotRetention;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,7 +58,6 @@ final class RowMovingBetweenPartitionsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[ids of all pages of the scan]")
     void pagesOfAScanReturnEachRowOnce() {
         scheduleExchange();
 

@@ -15,16 +15,23 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Makes one attempt to read a page of an {@code IN} on a view's partition key, so that all pages return each row that stays in the selected keys
+ * Makes one attempt to read a page of a token scan or of an {@code IN} on a view's partition key, so that all pages return each row that stays in the selected keys
  * once.
  *
  * <p>A page takes a new cut if a {@link KeyChangeCheck} allows that, and otherwise continues in the cut of the previous one. Once that is older than
- * {@code max_staleness} or lost, a new cut must pass a {@link CutComparison}. See journal/bugs/paging/row-moving-between-partitions.md.
+ * {@code max_staleness} or lost, a new cut must pass a {@link CutComparison}.
+ *
+ * <p>Nearly every move crosses a boundary of a token scan, so a refusal would let no long scan of a busy view end. A scan therefore uses only the proofs that need no
+ * rows and no memory reservation, and without one it continues outside any cut, with a warning. See journal/bugs/paging/row-moving-between-partitions.md.
  */
 record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
 
     /** A younger cut is about as fresh as a new one. */
     private static final long MIN_REFRESH_AGE_MICROS = 1_000_000;
+
+    private static final String LOST_CUT_WARNING =
+            "The snapshots of this scan are lost or older than the view's max_staleness, so a row that moves"
+                    + " between partitions can be missing or repeated; raise max_staleness, or scan the base table";
 
     CompletableFuture<ScannedPage> readFirstPage() {
         return scanNewCut(cut -> scanPage(cut, 0, RemovedRows.NONE, cut::retainSnapshots));
@@ -33,7 +40,10 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     CompletableFuture<ScannedPage> readLaterPage(CutCursor cursor) {
         ViewCut previousCut = cuts.findCut(cursor.cut());
         if (cuts.attempt().verifiesEarlierRows()) {
-            return replaceUnusableCut(previousCut, cursor);
+            return replaceUnusableCut(previousCut, cursor)
+                    .exceptionallyCompose(failure -> cuts.isTokenScan() && isCutUnusable(failure)
+                            ? scanCurrentRows(previousCut)
+                            : CompletableFuture.failedFuture(failure));
         }
         if (!isRefreshDue(cursor.cut())) {
             return continueCut(previousCut, cursor);
@@ -46,7 +56,11 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
 
     /** The history of another replica counts within the clock margin only in a serial cut, so that is tried before a refusal. */
     private CompletableFuture<ScannedPage> replaceUnusableCut(ViewCut previousCut, CutCursor cursor) {
-        return replaceCut(previousCut, cut -> new CutComparison(cuts, start, cursor, previousCut, cut).compareCuts())
+        return replaceCut(
+                        previousCut,
+                        cut -> cuts.isTokenScan()
+                                ? checkKeyChanges(cursor, cut)
+                                : new CutComparison(cuts, start, cursor, previousCut, cut).compareCuts())
                 .exceptionallyCompose(failure -> {
                     if (!Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
                             || cuts.attempt().execution().options().isSerial()) {
@@ -61,6 +75,16 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
                 });
     }
 
+    /** The page has no cursor, so the later ones use no cut either. */
+    private CompletableFuture<ScannedPage> scanCurrentRows(ViewCut previousCut) {
+        return scanner.apply(new PageSnapshots(cuts.attempt().execution().database()))
+                .thenApply(page -> {
+                    previousCut.close();
+                    page.rows().addWarnings(List.of(LOST_CUT_WARNING));
+                    return page;
+                });
+    }
+
     private boolean isRefreshDue(RetainedCut cut) {
         Execution execution = cuts.attempt().execution();
         return execution.options().isSerial()
@@ -69,8 +93,8 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     }
 
     private CompletableFuture<CutComparison.Result> checkKeyChanges(CutCursor cursor, ViewCut newCut) {
-        return new KeyChangeCheck(cuts.ranges(), start, cursor, newCut)
-                .checkChanges()
+        KeyChangeCheck check = new KeyChangeCheck(cuts.ranges(), start, cursor, newCut);
+        return (cuts.isTokenScan() ? check.checkShortLists() : check.checkChanges())
                 .thenApply(removedRows -> new CutComparison.Result(
                         cursor.rowDigest(), removedRows.orElseThrow(RequestException::createExpiredPage)));
     }
@@ -123,9 +147,10 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
             if (end == null) {
                 return CompletableFuture.completedFuture(page);
             }
-            // PER PARTITION LIMIT skips any number of rows, so its pages have no digest.
-            List<KeyRange> scannedRanges =
-                    cuts.select().limitsPartitions() ? List.of() : start.listKeysUpTo(end, cuts.ranges(), false);
+            // PER PARTITION LIMIT skips any number of rows, so its pages have no digest. A token scan compares no rows.
+            List<KeyRange> scannedRanges = cuts.isTokenScan() || cuts.select().limitsPartitions()
+                    ? List.of()
+                    : start.listKeysUpTo(end, cuts.ranges(), false);
             AtomicLong digest = new AtomicLong(earlierDigest);
             return cuts.createDigester()
                     .visitRowHashes(cut, scannedRanges, Long.MAX_VALUE, digest::addAndGet)

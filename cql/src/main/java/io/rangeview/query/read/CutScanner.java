@@ -33,6 +33,10 @@ record CutScanner(CompiledSelect select, PageAttempt attempt, List<KeyRange> ran
                 && attempt.execution().database().supportsViewCuts();
     }
 
+    boolean isTokenScan() {
+        return !select.restrictions.keys().hasPartitionKey();
+    }
+
     /** Calls {@code scanner} again, with a new cut, if its cut cannot give the value or the expiry of a row. */
     <T> CompletableFuture<T> scanCut(Function<PageSnapshots, CompletableFuture<T>> scanner) {
         return runInNewCut(cut -> scanner.apply(createSnapshots(cut)), _ -> false);
@@ -89,7 +93,7 @@ record CutScanner(CompiledSelect select, PageAttempt attempt, List<KeyRange> ran
     }
 
     private boolean spansPartitions() {
-        return !select.restrictions.keys().hasPartitionKey()
+        return isTokenScan()
                 || (ranges.size() > 1
                         && !Arrays.equals(
                                 RowKeys.getPartitionPrefix(ranges.getFirst().start()),

@@ -124,7 +124,9 @@ record StoredTableReader(CompiledSelect select) {
                 snapshots -> scanner.scanPage(snapshots, null);
         CutScanner cutScanner = new CutScanner(select, attempt, ranges);
         boolean usesCut = state == null && cutScanner.isRequired();
-        boolean pagesInCut = select.restrictions.keys().hasPartitionKey() && !select.isDistinct && !isReversed;
+        // A scan that outlasts its cut could not change to a MovingRowPager within a busy partition.
+        boolean pagesInCut =
+                !(cutScanner.isTokenScan() && select.hasMutableClustering) && !select.isDistinct && !isReversed;
         if (usesCut && pagesInCut && isPaged) {
             scannedPage =
                     new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner).readFirstPage();
@@ -152,7 +154,7 @@ record StoredTableReader(CompiledSelect select) {
     }
 
     /**
-     * A later page of a scan does not continue in a cut, so {@code pager} reads the first of several pages again. A result of one page always comes from a cut, also if
+     * The later pages of {@code pager} do not continue in a cut, so it reads the first of several pages again. A result of one page always comes from a cut, also if
      * it is {@code pager} that finds no further rows.
      */
     private static CompletableFuture<ScannedPage> readFirstPage(
