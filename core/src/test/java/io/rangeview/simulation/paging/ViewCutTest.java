@@ -23,6 +23,7 @@ import io.rangeview.simulation.cluster.StoredRows;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.read.ReferencingResult;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -268,6 +269,23 @@ final class ViewCutTest {
                 .filteredOn(change -> !change.isDelete())
                 .extracting(ViewKeyChange::rowId)
                 .containsOnly(movedRowId, removedRowId);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[list without the other inserts]")
+    void listsOnlyTheInsertsOfRemovedRowsAfterManyDeletes() {
+        createView(1, false, 10);
+        cluster.runFor(Duration.ofSeconds(10));
+        RetainedCut retained = openCut().retainSnapshots();
+        IntStream.rangeClosed(1, 1500).forEach(index -> writeRow(0, index % 2));
+        cluster.runFor(Duration.ofSeconds(10));
+        ViewCut cut = openCut();
+
+        assertThat(cluster.waitFor(cut.evaluateKeyChanges(retained, Long.MAX_VALUE, List::size)))
+                .isPresent();
+        assertThat(cluster.waitFor(cut.listChangesOfRemovedRows(retained, List.of())))
+                .as("list without the other inserts")
+                .isPresent();
     }
 
     @Test
