@@ -1,5 +1,6 @@
 package io.rangeview.backup;
 
+import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
@@ -16,6 +17,7 @@ import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.coordinator.Database;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +55,11 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
 
     CompletableFuture<Manifest> readManifest(String backupName) {
         return readJsonFile(Manifest.getFileName(backupName), Manifest.class);
+    }
+
+    CompletableFuture<Schema> readArchivedSchema(String segmentName, long version) {
+        return steps.awaitResult(getStorage().readFile(getOptions().location(), segmentName))
+                .thenCompose(file -> steps.runOnWorker(() -> ArchiveSegment.decodeSchema(segmentName, file, version)));
     }
 
     CompletableFuture<ArchiveSeries> listRounds(String backupName) {

@@ -3,7 +3,6 @@ package io.rangeview.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Manifest;
@@ -177,10 +176,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         if (name == null || cut.schemaVersion() <= manifest.schema().version()) {
             return completedFuture(manifest.schema());
         }
-        return driver.getStorage()
-                .readFile(driver.getOptions().location(), name)
-                .thenCompose(file ->
-                        driver.steps().runOnWorker(() -> ArchiveSegment.decodeSchema(name, file, cut.schemaVersion())));
+        return driver.readArchivedSchema(name, cut.schemaVersion());
     }
 
     private static CompletableFuture<List<Role>> readRoles(Driver driver, ArchiveSeries.Round round) {

@@ -8,7 +8,9 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.OwnerFile;
+import io.rangeview.backup.format.SchemaFingerprint;
 import io.rangeview.backup.task.Task;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
 import io.rangeview.schema.Schema;
 import io.rangeview.table.row.Hashes;
@@ -33,8 +35,11 @@ final class SeriesWriter {
     /** The version of the role history in that file, or -1 until this writer has stored one. */
     private long roleHistoryVersion = -1;
 
-    /** That of the backup, until this writer has compared it with the cluster's. */
-    private @Nullable Schema uncheckedSchema;
+    /** That of the backup, until this writer has compared its schema with the cluster's. */
+    private @Nullable Manifest uncheckedManifest;
+
+    /** By range, at the cursors with which this writer started. Empty until they are read, and before feature version 7. */
+    private List<SchemaFingerprint> cursorSchemas = List.of();
 
     private ArchiveSeries.RoundName lastRound;
 
@@ -44,7 +49,7 @@ final class SeriesWriter {
         this.lastRound = new ArchiveSeries.RoundName(0, manifest.timeMicros(), manifest.timeMicros());
         this.cursors = new ArrayList<>(
                 manifest.ranges().stream().map(ArchiveCursor::fromImage).toList());
-        this.uncheckedSchema = manifest.schema();
+        this.uncheckedManifest = manifest;
     }
 
     static SeriesWriter startSeries(Driver driver, String backupName, Manifest manifest) {
@@ -83,7 +88,8 @@ final class SeriesWriter {
         long nowMicros = driver.getClusterTimeMicros();
         driver.progress().clearFinishedRanges();
         var copy = new RangeTasks(driver, cursors.size(), driver::listReachableReplicas, this::createCopyTask, true);
-        return copy.runTasks()
+        return readCursorSchemas()
+                .thenCompose(_ -> copy.runTasks())
                 .whenComplete((_, _) -> copy.getResults().forEach((range, result) -> {
                     cursors.set(range, requireNonNull(result.cursor()));
                     checkedRanges.set(range);
@@ -94,12 +100,23 @@ final class SeriesWriter {
                         writeRoles().thenCompose(_ -> writeRoundFile(Math.min(nowMicros, minMicros - 1))));
     }
 
-    /** The backup may be of a history that the cluster has discarded. */
-    private CompletableFuture<Void> checkBackupSchema() {
-        Schema backupSchema = uncheckedSchema;
-        if (backupSchema == null) {
+    private CompletableFuture<Void> readCursorSchemas() {
+        if (uncheckedManifest == null
+                || !cursorSchemas.isEmpty()
+                || driver.getMetadata().features().activeVersion() < FeatureVersions.CORRECTED_APPLY) {
             return CompletableFuture.allOf();
         }
+        return new CursorSchemas(driver, backupName, uncheckedManifest, cursors)
+                .readFingerprints()
+                .thenAccept(fingerprints -> cursorSchemas = fingerprints);
+    }
+
+    /** The backup may be of a history that the cluster has discarded. */
+    private CompletableFuture<Void> checkBackupSchema() {
+        if (uncheckedManifest == null) {
+            return CompletableFuture.allOf();
+        }
+        Schema backupSchema = uncheckedManifest.schema();
         return driver.steps()
                 .awaitResult(driver.environment().metadataService().readLatest())
                 .thenAccept(metadata -> {
@@ -110,7 +127,7 @@ final class SeriesWriter {
                                 BackupException.Kind.GAP,
                                 "the schema does not follow from that of backup " + backupName);
                     }
-                    uncheckedSchema = null;
+                    uncheckedManifest = null;
                 });
     }
 
@@ -120,7 +137,8 @@ final class SeriesWriter {
                 ArchiveSeries.getRangeDirectory(backupName, range),
                 range,
                 cursors.get(range),
-                checkedRanges.get(range));
+                checkedRanges.get(range),
+                (checkedRanges.get(range) || cursorSchemas.isEmpty()) ? null : cursorSchemas.get(range));
     }
 
     private CompletableFuture<Long> findMinUnarchivedMicros() {

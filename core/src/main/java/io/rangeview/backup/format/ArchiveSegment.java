@@ -118,6 +118,7 @@ public record ArchiveSegment(
         private long digestDelta;
         private int imageCount;
         private boolean repeatsSchemaVersion;
+        private long minSchemaVersion = Long.MAX_VALUE;
 
         public Builder(ArchiveSegment previous, RandomGenerator random) {
             this.id = random.nextLong(START_ID + 1, Long.MAX_VALUE);
@@ -141,12 +142,13 @@ public record ArchiveSegment(
             } else if (change instanceof ArchivedChange.SchemaVersion schema) {
                 repeatsSchemaVersion |= schema.version() <= schemaVersion;
                 schemaVersion = schema.version();
+                minSchemaVersion = Math.min(minSchemaVersion, schemaVersion);
             }
         }
 
-        /** Returns whether an image has a schema version that does not exceed that of an earlier one. One history of a range has none. */
-        public boolean repeatsSchemaVersion() {
-            return repeatsSchemaVersion;
+        /** Returns whether an image has a schema version that does not exceed {@code startVersion} or that of an earlier image. One history of a range has none. */
+        public boolean repeatsSchemaVersion(long startVersion) {
+            return repeatsSchemaVersion || minSchemaVersion <= startVersion;
         }
 
         public int getImageCount() {

@@ -6,6 +6,8 @@ import io.rangeview.backup.format.ArchiveCursor;
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.OwnerFile;
+import io.rangeview.backup.format.SchemaFingerprint;
+import io.rangeview.schema.Schema;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.entry.SchemaCache;
 import io.rangeview.table.image.ImageLog;
@@ -85,10 +87,53 @@ final class RangeArchiver {
             return replicas.openSnapshot(current.replica())
                     .thenCompose(snapshot -> replicas.openScan(snapshot, new SchemaCache()))
                     .thenCompose(scan -> checkLastSchemaImage(scan)
+                            .thenCompose(_ -> checkCursorSchema(scan))
                             .thenCompose(_ -> steps.repeatStep(() -> copySegment(scan)))
                             .thenApply(_ -> createResult(scan.getState()))
                             .whenComplete((_, _) -> scan.close()));
         });
+    }
+
+    private CompletableFuture<Void> checkCursorSchema(RangeScan scan) {
+        SchemaFingerprint expected = task.cursorSchema();
+        if (expected == null || !expected.hasContentHash()) {
+            return CompletableFuture.allOf();
+        }
+        return steps.runOnWorker(
+                        () -> findCursorSchema(scan, expected.version()).map(SchemaFingerprint::fromSchema))
+                .thenAccept(actual -> checkSchemaHistory(actual.orElse(expected).equals(expected)));
+    }
+
+    /** Returns nothing if the schema has changed since {@code version}, and its last image up to the cursor is trimmed. */
+    private Optional<Schema> findCursorSchema(RangeScan scan, long version) {
+        Schema schema = scan.getState().getSchema().getSchema();
+        if (schema.version() <= version) {
+            return Optional.of(schema);
+        }
+        ImageLog log = openImageLog(scan);
+        ImageLog.Boundary start = log.findStart();
+        List<ImagePosition> positions = new ArrayList<>();
+        if (start != null) {
+            log.visitImageHeads(start.position(), task.cursor().index(), image -> {
+                if (ArchivedChange.isSchemaVersion(image.payload())) {
+                    positions.add(image.position());
+                }
+                return true;
+            });
+        }
+        List<Schema> schemas = new ArrayList<>();
+        if (!positions.isEmpty()) {
+            log.visitImages(positions.getLast().getPredecessor(), task.cursor().index(), image -> {
+                schemas.add(((ArchivedChange.SchemaVersion) ArchivedChange.readFrom(image.payload())).decodeSchema());
+                return false;
+            });
+        }
+        return schemas.stream().findFirst();
+    }
+
+    /** Returns 0 if it is unknown, or already checked. */
+    private long getCursorSchemaVersion() {
+        return task.cursorSchema() == null ? 0 : task.cursorSchema().version();
     }
 
     /** A schema image is outside the digests. If one is the last image up to the cursor, the last segment must end with it. */
@@ -188,7 +233,7 @@ final class RangeArchiver {
                     return builder.getByteCount() < getSegmentBytes();
                 });
         checkNoGap(isComplete, task.range(), start);
-        checkSchemaHistory(!builder.repeatsSchemaVersion());
+        checkSchemaHistory(!builder.repeatsSchemaVersion(getCursorSchemaVersion()));
         return builder.finishFile(task.directory());
     }
 
@@ -200,8 +245,9 @@ final class RangeArchiver {
         if (digestSum != state.sumTableDigests()) {
             throw createGapFailure(task.range(), "has rows that do not follow from its archived changes");
         }
-        checkSchemaHistory(lastSegment.schemaVersion() == 0
-                || lastSegment.schemaVersion() == state.getSchema().getSchema().version());
+        long schemaVersion = Math.max(lastSegment.schemaVersion(), getCursorSchemaVersion());
+        checkSchemaHistory(schemaVersion == 0
+                || schemaVersion == state.getSchema().getSchema().version());
         return TaskResult.fromCursor(
                 new ArchiveCursor(state.getEpoch(), state.getPosition().index(), digestSum, lastSegment),
                 byteCount,

@@ -5,6 +5,7 @@ import io.rangeview.backup.format.ArchiveCursor;
 import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
+import io.rangeview.backup.format.SchemaFingerprint;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -61,8 +62,17 @@ public sealed interface Task {
      * Copies the images of {@code range} after {@code cursor} to {@code directory}, up to an index after every acknowledged write.
      *
      * @param isCursorChecked whether this driver has got {@code cursor} from the range, so that an equal index proves equal rows
+     * @param cursorSchema what the archive has at {@code cursor}; null if that is checked, and before feature version 7
      */
-    record ArchiveRange(String location, String directory, int range, ArchiveCursor cursor, boolean isCursorChecked)
+    record ArchiveRange(
+            String location,
+            String directory,
+            int range,
+            ArchiveCursor cursor,
+            boolean isCursorChecked,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            SchemaFingerprint cursorSchema)
             implements Task {}
 
     /** Returns a lower bound of the times of the transactions that have prepared a part in {@code range}, and not applied it by {@code cursor}. */

@@ -15,17 +15,22 @@ import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An earlier copy of all disks replaces the cluster. It lacks an archived schema change, and no archived row. */
 final class ReplacedClusterArchiveTest {
@@ -132,6 +137,102 @@ final class ReplacedClusterArchiveTest {
         ArchiveFixtures.waitUntilArchived(cluster);
 
         assertThat(findRound(backupName, timeMicros)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, false", "2, 0, false", "1, 1, false", "0, 2, false", "2, 0, true", "1, 1, true", "0, 2, true"})
+    void backupWithADiscardedSchemaIsNotContinuedAfterOtherChanges(
+            int countBeforeCursor, int countAfterCursor, boolean isTrimmed) {
+        if (isTrimmed) {
+            trimImagesAndCopyDisks();
+        }
+        String backupName = takeAndDiscardBackup();
+        changeTable(countBeforeCursor);
+        restartNodes(6);
+        changeTable(countAfterCursor);
+
+        assertThat(findRoundAfterResumption(backupName)).isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[round with the discarded schema]")
+    void backupWithADiscardedSchemaIsNotContinuedIfAllRangesSkipItsVersion() {
+        trimImagesAndCopyDisks();
+        String backupName = takeAndDiscardBackup();
+        restartNodes(6);
+        Schema schema = getMetadata(cluster).schema();
+        submitCommand(cluster, new MetadataCommand.UpdateSchema(schema.version(), schema.withGaps(2, 0)));
+
+        assertThat(findRoundAfterResumption(backupName))
+                .as("round with the discarded schema")
+                .isNull();
+    }
+
+    @Test
+    void otherSchemaBeforeTheCursorEndsTheSeriesWhileItsSegmentIsLost() {
+        restartNodes(3);
+        archiveSchemaChange();
+        replaceDisks();
+        assertThat(BackupFixtures.getFiles(cluster).keySet().removeIf(name -> name.endsWith(".changes")))
+                .isTrue();
+        changeTable(1);
+        restartNodes(4);
+
+        assertLaterTimeIsNotInFirstSeries();
+    }
+
+    @Test
+    void seriesContinuesAfterSchemaChangesBeforeAndAfterItsCursor() {
+        archiveSchemaChange();
+        submitCommand(cluster, new MetadataCommand.SetJobState(jobId, JobState.PAUSED));
+        changeTable(2);
+        restartNodes();
+        resumeArchive();
+
+        assertThat(findLaterRoundInFirstSeries()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupIsContinuedAfterSchemaChangesBeforeAndAfterIt(boolean isTrimmed) {
+        changeTable(1);
+        if (isTrimmed) {
+            trimImagesAndCopyDisks();
+        }
+        String backupName = takeBackup();
+        changeTable(2);
+
+        assertThat(findRoundAfterResumption(backupName)).isNotNull();
+    }
+
+    private void trimImagesAndCopyDisks() {
+        resumeArchive();
+        cluster.runFor(Duration.ofMinutes(5));
+        pauseArchiveAndCopyDisks();
+    }
+
+    private String takeAndDiscardBackup() {
+        restartNodes(3);
+        changeTable(Shipments.TABLE.withDefaultTtlSeconds(3600));
+        String backupName = takeBackup();
+        replaceDisks();
+        return backupName;
+    }
+
+    private ArchiveSeries.RoundName findRoundAfterResumption(String backupName) {
+        resumeArchive();
+        long timeMicros = ArchiveFixtures.markTime(cluster);
+        ArchiveFixtures.waitUntilArchived(cluster);
+        cluster.runFor(Duration.ofSeconds(30));
+        return findRound(backupName, timeMicros);
+    }
+
+    private void changeTable(int changeCount) {
+        for (int count = 0; count < changeCount; count++) {
+            Table table = getMetadata(cluster).schema().findTable(Shipments.TABLE.id());
+            changeTable(table.withDefaultTtlSeconds(table.defaultTtlSeconds() + 86_400));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
     }
 
     @Test
