@@ -17,6 +17,7 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,6 +126,31 @@ final class StatementMemoryTest {
                 .isZero();
     }
 
+    /** Otherwise a burst of statements on a large schema outruns the disks, and times out. */
+    @Test
+    @ExpectedFailure(message = "[Raft bytes of the small schema change]")
+    void smallSchemaChangeDoesNotReplicateTheWholeSchema() {
+        ShipmentCluster cluster = new ShipmentCluster(1, 3, 16);
+        byte[] incompressibleBytes = new byte[64 << 10];
+        new Random(1).nextBytes(incompressibleBytes);
+        Table largeTable = Shipments.createTable(2)
+                .withOptions(Map.of("comment", HexFormat.of().formatHex(incompressibleBytes)));
+        createTable(cluster, largeTable);
+        LongSummaryStatistics messageBytes = new LongSummaryStatistics();
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, message) -> {
+            if (channel == Channel.RAFT) {
+                messageBytes.accept(message.length);
+            }
+            return false;
+        });
+
+        createTable(cluster, Shipments.createTable(3));
+
+        assertThat(messageBytes.getSum())
+                .as("Raft bytes of the small schema change")
+                .isLessThan((long) cluster.getRangeCount() * incompressibleBytes.length);
+    }
+
     @Test
     void schemaEntriesOfAllRangesStayNearTheLimitOfProposals() {
         int queueBytes = 256 << 10;
@@ -154,5 +180,11 @@ final class StatementMemoryTest {
         assertThat(Collections.max(sentBytesByInterval.values()))
                 .as("uncommitted bytes of one leader")
                 .isLessThan(2L * queueBytes);
+    }
+
+    private static void createTable(ShipmentCluster cluster, Table table) {
+        cluster.waitFor(cluster.call(
+                cluster.getMachine(0), node -> node.getDatabase().changeSchema(schema -> schema.withTable(table))));
+        cluster.runFor(Duration.ofSeconds(2));
     }
 }
