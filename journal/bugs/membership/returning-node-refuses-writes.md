@@ -17,4 +17,6 @@ In `SaturatedNodeTest.writesSucceedWhileAColdNodeReturns`, two simulated nodes c
 writes fail, unless a write took 30% less CPU time. Whether that had the drill's cause is unknown. It stopped failing with the first changes after 0.3.0, in 12 seeds of 12;
 which change did that was not established. My first guess, a lucky seed, was wrong.
 
-In one of those seeds, writes failed at the node's death instead. `writesSucceedAsABusyNodeDies` keeps that case, and is expected to fail.
+In one of those seeds, writes failed at the node's death instead. `writesSucceedAsABusyNodeDies` keeps that case.
+
+After an outage of 30 s, the return of a cold node still fails writes that the two others had carried without an error. `ReturnUnderLoadTest` has that case, a site's return and the write p99, and is expected to fail.

@@ -1,4 +1,4 @@
-# An index write between reordered appends is lost (open)
+# An index write between reordered appends was lost
 
 Found by an independent model tester (write order). One client issued `l += [4]`, `l[3] = 9` and `l += [5]` on [1, 2, 3], and the last arrived first.
 All succeeded, and 60 of 60 lists were [1, 2, 3, 5, 4].
@@ -16,4 +16,4 @@ And if the first append had two elements, an index for the second still replaced
 
 ## Test
 
-`OvertakenWriteTest.indexWriteBetweenReorderedAppendsIsAppliedOrRefused` is expected to fail.
+`OvertakenWriteTest.indexWriteBetweenReorderedAppendsIsAppliedOrRefused`, which passes since [lists store their history](../../design/list-order.md).

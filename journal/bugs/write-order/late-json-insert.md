@@ -1,4 +1,4 @@
-# A late `INSERT JSON` follows a truncation if a column is also added (open)
+# A late `INSERT JSON` followed a truncation if a column was also added
 
 Found by an independent model tester (write order). Its first attempt arrived under a second late, and restored the removed
 row.
@@ -12,12 +12,11 @@ of its retry.
 
 A hash of only the names and values that are not null fixed it, and was undone. Another independent model tester showed that
 it lost a write which only added a null to an earlier one with the same timestamp, in 360 of 600 cases with a coarse client
-clock. A second hash for this check alone was not tried.
+clock. A second hash for this check alone was not tried. [Challenges](../../design/late-attempts.md) have since replaced that check.
 
 ## Test
 
-In `ReplacedTableTest`, `firstAttemptTimesOutAlthoughItsNewPlanAssignsNullToAnAddedColumn` is expected to fail.
-`appliesAWriteThatAddsOnlyANullToAnEarlierOneWithItsTimestamp` fails with the undone fix.
+`AppliedAttemptTest.lateJsonInsertRestoresNoRowAfterATruncationAndAnAddedColumn`, which was written afterwards.
 
 ## Cost
 

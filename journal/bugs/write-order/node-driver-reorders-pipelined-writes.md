@@ -14,4 +14,4 @@ Both orders of a new and a known prepared statement sent `PREPARE`, the known on
 
 **Remedy.** With the `timestamp` option on each write, from one generator, 0 of 250 trials failed. The manual had promised the order without it, and now requires it.
 
-**Test.** None: a test of the server cannot show it.
+**Test.** `DriverIT.appliesPipelinedWritesOfTheNodeDriverInTheOrderOfTheirCalls` runs the real driver, and is expected to fail.
