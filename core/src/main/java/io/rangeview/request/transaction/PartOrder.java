@@ -13,6 +13,7 @@ import java.util.BitSet;
  * @param isFinal whether {@code foreignMicros} includes all that the other parts follow
  * @param awaitedParts before it votes, the part waits until none of these precedes it
  * @param omittedPartIndexes the parts that are committed without effect. It is never changed
+ * @param decisionMicros the coordinator's cluster time between the last vote and the decision, or 0
  */
 public record PartOrder(
         long rowSetHash,
@@ -20,7 +21,11 @@ public record PartOrder(
         long foreignMicros,
         boolean isFinal,
         OwnParts awaitedParts,
-        BitSet omittedPartIndexes) {
+        BitSet omittedPartIndexes,
+        long decisionMicros) {
+    private static final int FINAL_FLAG = 1;
+    private static final int DECISION_FLAG = 2;
+
     /** A set of the undecided parts of a client that precede another of its parts in one of its rows. The ordinals are stored. */
     public enum OwnParts {
         NONE,
@@ -39,18 +44,26 @@ public record PartOrder(
         writer.writeLong(rowSetHash)
                 .writeBoolean(hasResendHash)
                 .writeVarLong(foreignMicros)
-                .writeBoolean(isFinal)
+                .writeByte((isFinal ? FINAL_FLAG : 0) | (decisionMicros == 0 ? 0 : DECISION_FLAG))
                 .writeEnum(awaitedParts);
         writer.writeBytes(omittedPartIndexes.toByteArray());
+        if (decisionMicros != 0) {
+            writer.writeLong(decisionMicros);
+        }
     }
 
     static PartOrder readFrom(ByteReader reader) {
+        long rowSetHash = reader.readLong();
+        boolean hasResendHash = reader.readBoolean();
+        long foreignMicros = reader.readVarLong();
+        int flags = reader.readByte();
         return new PartOrder(
-                reader.readLong(),
-                reader.readBoolean(),
-                reader.readVarLong(),
-                reader.readBoolean(),
+                rowSetHash,
+                hasResendHash,
+                foreignMicros,
+                (flags & FINAL_FLAG) != 0,
                 OwnParts.readFrom(reader),
-                BitSet.valueOf(reader.readBytes()));
+                BitSet.valueOf(reader.readBytes()),
+                (flags & DECISION_FLAG) == 0 ? 0 : reader.readLong());
     }
 }

@@ -42,7 +42,8 @@ public record DecidedAttempts(RangeState state) {
                 false,
                 List.of(),
                 null,
-                new LogPosition(state.getPosition().index() + 1, nowMicros, 0, LogPosition.IS_REFUSED, null, null));
+                new LogPosition(
+                        state.getPosition().index() + 1, nowMicros, nowMicros, 0, LogPosition.IS_REFUSED, null, null));
     }
 
     /** Returns false only if the range has applied no attempt of {@code write}, whose refusal must be final. */

@@ -27,7 +27,7 @@ final class ForeignWrites {
         this.evicted = evicted;
     }
 
-    /** Returns the time of the last foreign write to the cells of the write, or of the earlier writes that it must follow; or 0. */
+    /** Returns the {@linkplain LogPosition#decisionMicros decision time} of the last foreign write to the cells of the write, or of the earlier writes that it must follow; or 0. */
     long findForeignMicros() {
         long micros = Math.max(evicted.getForeignMicros(incoming), evicted.getConditionMicros(incoming));
         addRows(incoming);
@@ -36,7 +36,7 @@ final class ForeignWrites {
             hasGrown = false;
             for (RecentWrite other : predecessors.reversed()) {
                 if (other.isForeignTo(incoming)) {
-                    micros = usesCell(other) ? Math.max(micros, other.getApplyMicros()) : micros;
+                    micros = usesCell(other) ? Math.max(micros, other.getDecisionMicros()) : micros;
                 } else if (other.timestampMicros() <= incoming.timestampMicros() && sharesRow(other)) {
                     LogPosition position = other.position();
                     micros = position == null ? micros : Math.max(micros, position.foreignMicros());

@@ -107,7 +107,13 @@ public final class PartVoter {
         long nowMicros = Math.max(state.getLeaderTimeMicros(), incoming.getApplyMicros());
         return access.withEffect(nowMicros, false, intent.isOmitted() ? List.of() : access.rows())
                 .withPosition(new LogPosition(
-                        intent.index(), nowMicros, foreignMicros, position.flags(), null, position.deletedKeys()));
+                        intent.index(),
+                        nowMicros,
+                        nowMicros,
+                        foreignMicros,
+                        position.flags(),
+                        null,
+                        position.deletedKeys()));
     }
 
     private void addPredecessor(RecentWrite other, boolean isCommitted) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class OrderVotes {
     private final boolean hasResendHash;
     private final WriteTimestamp timestamp;
     private final long startMicros;
+    private final LongSupplier timeSupplier;
     private final IssueBounds issueBounds;
     private final OrderVote[] votesByPart;
     private final boolean hasVotes;
@@ -42,9 +44,10 @@ final class OrderVotes {
     private boolean hasPrefetched;
     private WriterTimes otherWriterTimes = WriterTimes.NONE;
 
-    OrderVotes(List<PartitionWrite> parts, long startMicros, IssueBounds issueBounds) {
+    OrderVotes(List<PartitionWrite> parts, long startMicros, LongSupplier timeSupplier, IssueBounds issueBounds) {
         this.timestamp = parts.getFirst().timestamp();
         this.startMicros = startMicros;
+        this.timeSupplier = timeSupplier;
         this.issueBounds = issueBounds;
         this.rowSetHash = parts.stream().mapToLong(OrderVotes::hashRows).sum();
         this.hasResendHash = parts.getFirst().resendHash() != 0;
@@ -140,20 +143,27 @@ final class OrderVotes {
     }
 
     PartOrder createInitialOrder() {
-        return new PartOrder(rowSetHash, hasResendHash, 0, false, OwnParts.NONE, new BitSet(0));
+        return new PartOrder(rowSetHash, hasResendHash, 0, false, OwnParts.NONE, new BitSet(0), 0);
     }
 
     /** Once no other part is unresolved, a waiting part can pass on all that the transaction follows, so a hot row forms no chain of waits. */
     synchronized PartOrder createWaitOrder(OwnParts awaitedParts, int waitingPartCount) {
         boolean isFinal = awaitedParts == OwnParts.UNDECIDED || waitingPartCount == 1;
         return new PartOrder(
-                rowSetHash, hasResendHash, findForeignMicros(new BitSet(0)), isFinal, awaitedParts, new BitSet(0));
+                rowSetHash, hasResendHash, findForeignMicros(new BitSet(0)), isFinal, awaitedParts, new BitSet(0), 0);
     }
 
+    /** Call this after the last vote, when all writes that precede the transaction have reached a node (T6). */
     synchronized PartOrder createCommitOrder() {
         BitSet omittedIndexes = selectOmittedParts();
         return new PartOrder(
-                rowSetHash, hasResendHash, findForeignMicros(omittedIndexes), true, OwnParts.NONE, omittedIndexes);
+                rowSetHash,
+                hasResendHash,
+                findForeignMicros(omittedIndexes),
+                true,
+                OwnParts.NONE,
+                omittedIndexes,
+                timeSupplier.getAsLong());
     }
 
     synchronized @Nullable RequestException findRefusal() {

@@ -63,7 +63,8 @@
  *
  * <ul>
  *   <li>Every batch takes effect at its rank. A late one counts as preceding its overtake, so it commits only if all foreign writes that it
- *       follows are older than its issue, by more than clocks may differ. Otherwise it waits for its client's lower parts to be decided,
+ *       follows are older than its issue, by more than clocks may differ. A foreign batch has the time of its decision, because by T6 it
+ *       follows nothing that arrives later. Otherwise the late batch waits for its client's lower parts to be decided,
  *       omits the parts that they overwrite, and is refused if that does not suffice.
  *   <li>A client's earlier batches on the same rows must then precede the overtake too. So each batch inherits their last foreign write, and
  *       waits for those that are undecided and may not have reported it, unless its reservation shows that no batch has met a recent one.

@@ -91,6 +91,39 @@ final class LateWriteTest {
         assertThat(List.of(readDepot(0), ranges.readValue(0, STOP, NOTE))).containsExactly("late", "later");
     }
 
+    /** The leader's lead stands for the error of the issue bound, which a round trip between the nodes causes too. */
+    @Test
+    void lateBatchReplacesAnAcknowledgedBatchThatWasAppliedWithinTheErrorOfItsIssueBound() {
+        ranges.leaderOffsetsMicros[1] = 3_000;
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        var otherResult = ranges.startTransaction(setDepot(2, other, "other"), setDepot(1, other, "other"));
+        ranges.deliverAll(isRequest(Prepare.class));
+        ranges.advanceTime(5_000);
+        ranges.deliverAll();
+        assertThat(otherResult).isCompleted();
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(readDepot(1)).isEqualTo("late");
+    }
+
+    @Test
+    void lateBatchIsRefusedAfterABatchThatStartedBeforeItsIssueAndFollowedItsOvertake() {
+        WriteTimestamp other = issueTimestamp(OTHER_CLIENT);
+        ranges.startTransaction(setDepot(1, other, "other"), setNote(0, other, "other"));
+        ranges.deliverAll(message -> message.range() == 1);
+        ranges.advanceTime(5_000);
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        ranges.deliverAll();
+        assertThat(ranges.readValue(0, STOP, NOTE)).isEqualTo("other");
+
+        assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
+                .isEqualTo(Answer.INVALID);
+    }
+
     @Test
     void lateWriteIsRefusedAfterAWriteWithUsingTimestamp() {
         WriteTimestamp late = issueTimestamp(CLIENT);
