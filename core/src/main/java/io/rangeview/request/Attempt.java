@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence null unless an ordered session has sent it, and {@link FeatureVersions#CORRECTED_APPLY} is active
  * @param earliestMicros 0, or a time before which no node received this or a later write of its client
  * @param mayBeSpeculative whether its driver may send concurrent attempts with this timestamp without declaring it, and {@link FeatureVersions#CORRECTED_APPLY} is active
- * @param steadyIssueMicros for {@link Declaration#BLOCKING_BATCH}, the cluster time by which it was sent unless its clock has stepped back. 0 if its connection has not measured that clock
+ * @param steadyIssueMicros for {@link Declaration#BLOCKING_BATCH}, the cluster time by which it was sent unless its clock has stepped back. If its connection has not measured that clock, the later of its timestamp and the opening of that connection; 0 if the cluster time is unknown
  */
 public record Attempt(
         long writerId,

@@ -84,6 +84,22 @@ public record WriteTimestamp(
         return source == Source.DRIVER && attempt != null && (attempt.isMonotonic() || attempt.mayBeSpeculative());
     }
 
+    /**
+     * Returns the failure of an attempt that would break its client's order. The attempts of a {@linkplain Attempt#isBlocking blocking}
+     * driver share no identity, so no range can exclude or stop the others, and its failure must not be definite.
+     *
+     * @param subject such as "write" or "batch"
+     */
+    public RequestException createOrderRefusal(String subject, String cause) {
+        return attempt != null && attempt.isBlocking()
+                ? new RequestException(
+                        RequestException.Kind.TIMEOUT,
+                        RequestException.Code.EARLIER_ATTEMPT,
+                        "This attempt of the " + subject
+                                + " was not applied, but a retry or speculative execution may be: " + cause)
+                : new RequestException(RequestException.Kind.INVALID, "The " + subject + " was not applied: " + cause);
+    }
+
     /** Returns a positive time that precedes, on every node's clock, the arrival of a write with a driver timestamp, and of its client's later ones. */
     public long getEarliestIssueMicros() {
         if (attempt != null && attempt.earliestMicros() != 0) {

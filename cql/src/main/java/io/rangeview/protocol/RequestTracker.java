@@ -186,7 +186,7 @@ final class RequestTracker {
                 0,
                 driver == Driver.NODE && isApplyCorrected(),
                 declaration == Attempt.Declaration.BLOCKING_BATCH && clusterMicros.isPresent()
-                        ? clientClock.estimateSteadyIssueMicros(timestampMicros, monotonicMicros, nowMicros)
+                        ? estimateSteadyIssueMicros(timestampMicros, monotonicMicros, nowMicros)
                         : 0);
         long requestHash = driver == Driver.PYTHON ? RequestHashes.hashRequest(timestampMicros, request) : 0;
         return client.withOrigin(new RequestOrigin(
@@ -197,6 +197,12 @@ final class RequestTracker {
                 attempt,
                 settledSchema.getSchema(),
                 payload == null ? List.of() : payload.fencedTableNames()));
+    }
+
+    /** No request is sent before its connection is open, however slow a clock that is not yet measured may be. */
+    private long estimateSteadyIssueMicros(long timestampMicros, long monotonicMicros, long nowMicros) {
+        long micros = clientClock.estimateSteadyIssueMicros(timestampMicros, monotonicMicros, nowMicros);
+        return micros != 0 ? micros : Math.max(timestampMicros, connectionMicros);
     }
 
     /** Without a driver timestamp, the sequence number of an ordered session is the time of the attempt. */

@@ -339,16 +339,28 @@ final class RequestTrackerTest {
     @Test
     void batchOfGocqlHasASteadyIssueTimeOnceItsConnectionHasAnswered() {
         tracker = createTracker(Driver.GOCQL);
-        Attempt first =
-                exchange(createRequest("first", nowMicros - SECOND)).origin().attempt();
+        exchange(createRequest("first", nowMicros - SECOND));
         long issueMicros = nowMicros + 1000;
         nowMicros += SECOND / 2;
 
         Attempt delayed =
                 exchange(createRequest("second", issueMicros - SECOND)).origin().attempt();
 
-        assertThat(List.of(first.steadyIssueMicros(), delayed.steadyIssueMicros()))
-                .containsExactly(0L, issueMicros);
+        assertThat(delayed.steadyIssueMicros()).isEqualTo(issueMicros);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-500000, 0", "20000, 20000"})
+    void firstBatchOfGocqlIsIssuedAtItsTimestampButNotBeforeItsConnection(long leadMicros, long expectedLeadMicros) {
+        tracker = createTracker(Driver.GOCQL);
+        long connectionMicros = nowMicros;
+        nowMicros += SECOND / 10;
+
+        Attempt first = exchange(createRequest("first", connectionMicros + leadMicros))
+                .origin()
+                .attempt();
+
+        assertThat(first.steadyIssueMicros()).isEqualTo(connectionMicros + expectedLeadMicros);
     }
 
     @Test

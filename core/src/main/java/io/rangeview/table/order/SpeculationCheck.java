@@ -23,7 +23,7 @@ final class SpeculationCheck {
 
     /**
      * @throws RequestException a challenge, if an equal write of the same writer precedes a foreign one that may have taken effect
-     *     after this attempt was sent. For a batch, {@link #isDelayedAttempt} or {@link #hasGreaterLag} must hold too
+     *     after this attempt was sent. For a batch, {@link #isDelayedAttempt} or {@link #hasGreaterLag} must hold too, and an old one gets a timeout
      */
     static void checkAttempt(RangeState state, PartitionWrite write, Attempt attempt, RecentWrite incoming) {
         WriteTimestamp timestamp = write.timestamp();
@@ -78,8 +78,11 @@ final class SpeculationCheck {
                 && (attempt.declaration() == Attempt.Declaration.BLOCKING
                         || lagsBehindReplacedAttempt
                         || isDelayedAttempt(replacedMicros, recentWrites, issueTime, steadyIssueMicros, incoming))) {
-            throw RequestException.createChallenge(
-                    "it may be a speculative execution of a write that another client has replaced since");
+            String cause = "it may be a speculative execution of a write that another client has replaced since";
+            // The coordinator would take an old batch for that of a slow clock, and confirm its resend.
+            throw attempt.isOld() && attempt.declaration() == Attempt.Declaration.BLOCKING_BATCH
+                    ? timestamp.createOrderRefusal("batch", cause)
+                    : RequestException.createChallenge(cause);
         }
     }
 

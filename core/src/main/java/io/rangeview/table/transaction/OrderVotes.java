@@ -172,9 +172,9 @@ final class OrderVotes {
         }
         return hasFlag(OrderVote.MAY_BE_DUPLICATE)
                 ? RequestException.createEarlierAttempt()
-                : new RequestException(
-                        RequestException.Kind.INVALID,
-                        "The batch was not applied: a later write of the same client reached one of its rows first, and"
+                : timestamp.createOrderRefusal(
+                        "batch",
+                        "a later write of the same client reached one of its rows first, and"
                                 + " another client or a condition may have used its rows since. Retry to replace the stored values");
     }
 

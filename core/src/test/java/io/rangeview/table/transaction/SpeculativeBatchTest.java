@@ -1,7 +1,10 @@
 package io.rangeview.table.transaction;
 
 import static io.rangeview.table.apply.TestRange.DEPOT;
+import static io.rangeview.table.apply.TestRange.NOTE;
+import static io.rangeview.table.apply.TestRange.update;
 import static io.rangeview.table.transaction.TestWrites.STOP;
+import static io.rangeview.table.transaction.TestWrites.createWrite;
 import static io.rangeview.table.transaction.TestWrites.isRequest;
 import static io.rangeview.table.transaction.TestWrites.setDepot;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +116,26 @@ final class SpeculativeBatchTest {
         assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("later");
     }
 
+    /** The driver would answer a challenge with a timely resend, although its call has returned. */
+    @Test
+    void speculationOnANewConnectionTimesOutIfItIsOld() {
+        WriteTimestamp first = issueTimestamp(CLIENT);
+        long micros = issueTimestamp(CLIENT).micros();
+        startBatch(first, "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "later");
+        ranges.deliverAll();
+        ranges.advanceTime(2_500_000);
+        Attempt attempt =
+                new Attempt(CLIENT, micros, Attempt.Declaration.BLOCKING_BATCH, true, Attempt.Confirmation.NONE);
+
+        CompletableFuture<?> result = startBatch(createArrival(micros, 0).withAttempt(attempt), "first");
+        ranges.deliverAll();
+
+        assertTimeout(result);
+        assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("later");
+    }
+
     @Test
     void awaitedBatchIsRepeatedWithASlowClockAndADelay() {
         assertAwaitedBatchIsRepeated(0, 500_000, 150_000);
@@ -154,6 +177,66 @@ final class SpeculativeBatchTest {
         assertThat(result).isCompleted();
     }
 
+    @Test
+    void refusalOfABlockingDriversBatchIsNotDefinite() {
+        assertBatchRefusalIsNotDefinite(Attempt.Declaration.BLOCKING_BATCH);
+    }
+
+    /** The stock Java driver gives each speculative execution a new timestamp too. */
+    @Test
+    @ExpectedFailure(message = "[kind of the failure]")
+    void refusalOfAnUndeclaredBatchIsNotDefinite() {
+        assertBatchRefusalIsNotDefinite(Attempt.Declaration.NONE);
+    }
+
+    private void assertBatchRefusalIsNotDefinite(Attempt.Declaration declaration) {
+        WriteTimestamp first = issueTimestamp(CLIENT, declaration);
+        ranges.write(setDepot(0, issueTimestamp(CLIENT, declaration), "later"));
+        ranges.write(setDepot(1, issueTimestamp(OTHER_CLIENT), "other"));
+        CompletableFuture<?> firstResult = startBatch(first, "first");
+        WriteTimestamp speculation = issueTimestamp(CLIENT, declaration);
+        ranges.deliverAll();
+
+        startBatch(speculation, "first");
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(1, STOP, DEPOT)).isEqualTo("first");
+        assertTimeout(firstResult);
+    }
+
+    @Test
+    void refusalOfABlockingDriversSingleWriteIsNotDefinite() {
+        WriteTimestamp first = issueTimestamp(CLIENT, Attempt.Declaration.BLOCKING);
+        ranges.write(createWrite(0, issueTimestamp(CLIENT, Attempt.Declaration.BLOCKING), update(STOP, NOTE, "later")));
+        ranges.write(setDepot(0, WriteTimestamp.ofExplicit(ranges.getNowMicros()), "other"));
+        WriteTimestamp speculation = issueTimestamp(CLIENT, Attempt.Declaration.BLOCKING);
+
+        CompletableFuture<?> firstResult = ranges.write(setDepot(0, first, "first"));
+        ranges.write(setDepot(0, speculation, "first"));
+
+        assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("first");
+        assertTimeout(firstResult);
+    }
+
+    /** A challenge costs two more round trips. */
+    @Test
+    @ExpectedFailure(message = "[result of the second goroutine's write]")
+    void equalWritesOfTwoGoroutinesAreNotChallenged() {
+        WriteTimestamp first = issueTimestamp(CLIENT, Attempt.Declaration.BLOCKING);
+        WriteTimestamp second = issueTimestamp(CLIENT, Attempt.Declaration.BLOCKING);
+        ranges.write(setDepot(0, first, "first"));
+        ranges.write(setDepot(0, issueTimestamp(OTHER_CLIENT), "other"));
+
+        assertThat(ranges.write(setDepot(0, second, "first")))
+                .as("result of the second goroutine's write")
+                .isCompleted();
+    }
+
+    private static void assertTimeout(CompletableFuture<?> result) {
+        RequestException failure = (RequestException) TransactionAttempt.getCause(result.exceptionNow());
+        assertThat(failure.getKind()).as("kind of the failure").isEqualTo(RequestException.Kind.TIMEOUT);
+    }
+
     private CompletableFuture<?> startBatch(WriteTimestamp timestamp, String depot) {
         return ranges.startTransaction(setDepot(0, timestamp, depot), setDepot(1, timestamp, depot));
     }
@@ -176,11 +259,14 @@ final class SpeculativeBatchTest {
     }
 
     private WriteTimestamp issueTimestamp(long client) {
+        return issueTimestamp(client, Attempt.Declaration.BLOCKING_BATCH);
+    }
+
+    private WriteTimestamp issueTimestamp(long client, Attempt.Declaration declaration) {
         ranges.advanceTime(10);
         long micros = ranges.getNowMicros();
         return WriteTimestamp.ofDriver(micros, client)
                 .withIssueTime(new IssueTime(micros, IssueTime.MIN_UNCERTAINTY_MICROS))
-                .withAttempt(new Attempt(
-                        client, micros, Attempt.Declaration.BLOCKING_BATCH, false, Attempt.Confirmation.NONE));
+                .withAttempt(new Attempt(client, micros, declaration, false, Attempt.Confirmation.NONE));
     }
 }
