@@ -20,4 +20,10 @@ or a challenge once the record is evicted or if the driver declares nothing. An 
 because an application may repeat a write with its own timestamp. A challenge from the start was the first attempt, but the driver could answer it while the refusal was on its way.
 An independent model tester (clients) showed the bug with the real driver: 12 of 26 refused batches were applied, and now none of 26. `LateWriteTest.speculativeExecutionOfARefusedBatchIsAppliedOnlyIfItsClientAwaitsItMuchLater` and `speculativeExecutionOfARefusedWriteIsNotApplied` show it. A refused batch takes one more entry.
 
-**Still open for gocql,** whose attempts have different timestamps. That tester saw 7 batches that were `Invalid` and applied, 6 with speculation and 1 with a retry policy. No fix was tried, and it has no test.
+**gocql's** attempts have different timestamps, so no range can stop the others. That tester saw 7 batches that were `Invalid` and applied, 6 with speculation and 1 with a retry policy.
+Every refusal for write order is now a `WriteTimeout` for it (`WriteTimestamp.createOrderRefusal`). With speculations after 25 ms on four shared rows, 76 of 100 `Invalid` batches had been applied; now none is `Invalid`, and 102 time out.
+The tests are `SpeculativeBatchTest.refusalOfABlockingDriversBatchIsNotDefinite` and `refusalOfABlockingDriversSingleWriteIsNotDefinite`.
+The cost is that gocql without speculation, and any driver that sends no name, loses a definite error, also for a clock that is over 2 s slow.
+
+**Still open for the stock Java driver,** by reading: its speculative executions have different timestamps too. `refusalOfAnUndeclaredBatchIsNotDefinite` is expected to fail.
+The same fix would take the definite error from all its applications, although speculation is off by default and the client jar closes the gap.

@@ -16,7 +16,7 @@ The existing hash of a write's values collides for integers that are 225 apart, 
 Neither estimate of the issue time shows such a delay. The client's timestamp now counts for an attempt that its connection shows as delayed.
 
 **Still open.** A logged batch is checked only when it is prepared, so it can still replace a foreign batch that is prepared later and ranked before it. That is the likely cause of 1 replaced write in 38,900 requests on a busy machine.
-Before the check included unfinished writes, three such runs had 8 in 48,800. None replaced anything by a single write or an unlogged batch. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict. A batch that is over 2 s late and first on its connection passes for a slow clock's.
+Before the check included unfinished writes, three such runs had 8 in 48,800. None replaced anything by a single write or an unlogged batch. The answer to a challenge can itself be late. A range that has also evicted the foreign write sees no conflict.
 
 **gocql's retries** are not recognized, and not all can be. A retry calls the same function as the application's next `Exec`, with a new timestamp, and is awaited. So it has that call's bytes and answers every error as it does. Only refusing every repeated
 statement would stop a second append. gocql retries nothing by default.
@@ -59,6 +59,17 @@ as late by `steadyIssueMicros` alone, and 0 of 21 did. A backward step gives the
 By reading, that lasts until the connection's windows have rolled over. A slow clock with a delay still has none in 40.
 On new connections, equal delays pass for a slow clock, and 23 of 23 replaced the write. By reading, so does a delay that has lasted for both windows.
 
-**Tests.** `SpeculativeBatchTest`, whose `awaitedBatchIsRepeatedAfterAStep` is expected to fail; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
+**The first batch on a connection timed out if its clock was slow,** because its raw timestamp seemed to precede the equal write. No request is sent before its connection is open, so that time now bounds it.
+With a new session for each batch, a clock that was 500 ms slow and delays of 80 ms, 19 of 501 batches timed out before, and 0 of 642 after. A connection that was open before the equal write gains nothing.
+
+**A first batch that was over 2 s late passed for a slow clock's,** so the coordinator challenged it, and the driver resent it. The range now answers such a batch with a timeout. 8 of 8 speculations replaced the write before, and 0 of 8 after.
+
+**A fast clock on a new connection remains** (16 of 16 replaced). Two histories have the same timestamps and arrivals. In one, the clock leads by 300 ms, and executions that are 50 ms apart are delayed by 200 and 900 ms.
+In the other, it leads by 100 ms, and of two awaited calls 50 ms apart only the second is delayed, by 700 ms. The other client's write precedes that call, so a refusal would be outside the race.
+
+**Rejected by reasoning, for the step:** measuring the clock by a challenge. The difference between the timestamps of a batch and its resend bounds the delay whatever the offset is.
+But the resend cannot be told from another goroutine's equal batch, and one that misses its challenge is a timely write that replaces the later one.
+
+**Tests.** `SpeculativeBatchTest`, whose `awaitedBatchIsRepeatedAfterAStep` and `equalWritesOfTwoGoroutinesAreNotChallenged` are expected to fail; `RequestTrackerTest.firstBatchOfGocqlIsIssuedAtItsTimestampButNotBeforeItsConnection`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
 
 **Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. Two clients of 64 goroutines on one row reached 3,300 to 4,200 writes/s, against 17,100 with 0.4.0. A batch times out if it meets any challenge with a correct clock.
