@@ -108,7 +108,12 @@ public record ReadRequest(
             /** As {@link #WRITE_TIME}, of the liveness marker that an {@code INSERT} leaves. */
             MARKER_WRITE_TIME,
             /** As {@link #TTL}, of the liveness marker. */
-            MARKER_TTL
+            MARKER_TTL,
+            /**
+             * As {@link #VALUE}, of a view's key column. The result also has the stored rows that have expired or not yet started. Either all selectors have this kind or none.
+             * It needs feature version 7.
+             */
+            STORED_KEY
         }
 
         /** Selects a value, or with {@code isWriteTime} its timestamp, of a column that is not static. */

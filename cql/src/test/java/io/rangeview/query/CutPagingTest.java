@@ -315,6 +315,31 @@ final class CutPagingTest {
         assertThat(ids).as("ids of a scan with a mutable clustering key").containsExactlyInAnyOrderElementsOf(ALL_IDS);
     }
 
+    @ParameterizedTest(name = "the row moves before the second page: {0}")
+    @ValueSource(booleans = {false, true})
+    void doesNotRepeatARowThatWasHiddenWhileItCrossed(boolean movesEarly) {
+        fixture.executeQuery("ALTER TABLE loads ADD hold int");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW unheld AS SELECT * FROM loads WHERE depot IS NOT NULL"
+                + " AND hold IS NULL PRIMARY KEY (depot, id)");
+        query = "SELECT id FROM unheld WHERE depot IN (1, 2)";
+        startHistory();
+        readPage(2);
+        fixture.executeQuery("UPDATE loads USING TTL 3600 SET hold = 1 WHERE id = 1");
+
+        assertThatThrownBy(() -> {
+                    if (movesEarly) {
+                        moveRow(1, 2);
+                    }
+                    expireCut(false);
+                    readPage(1);
+                    moveRow(1, 2);
+                    fixture.executeQuery("DELETE hold FROM loads WHERE id = 1");
+                    expireCut(false);
+                    readPage(100);
+                })
+                .hasMessageContaining("start again from the first page");
+    }
+
     /** Ends with a page that has only row 1. */
     private void removeMoreRowsThanAPagingStateLists() {
         fixture.database.maxRowsPerRead = Integer.MAX_VALUE;

@@ -39,6 +39,7 @@ public final class RowProjector {
     private final int[] payloadOffsets;
     private final int[] cellHeaders;
     private final boolean selectsOnlyOwnValues;
+    private final boolean includesHiddenRows;
     private byte @Nullable [] staticRowKey;
     private @Nullable VisibleRow staticRow;
     private @Nullable LargeCellKeys lastCellKeys;
@@ -62,6 +63,8 @@ public final class RowProjector {
         this.payloadOffsets = new int[columnIdLimit];
         this.cellHeaders = new int[columnIdLimit];
         this.selectsOnlyOwnValues = areOwnValues;
+        this.includesHiddenRows =
+                columnIds.length > 0 && request.selectors().getFirst().kind() == ReadRequest.Selector.Kind.STORED_KEY;
     }
 
     /** Appends the row at the iterator's position to {@code output}, and returns false if it is not a live row. */
@@ -81,7 +84,9 @@ public final class RowProjector {
                     && !hasLiveRow(iterator.getKey())
                     && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
-        if (!selectsOnlyOwnValues
+        if (includesHiddenRows) {
+            var _ = CellSection.skipExpiry(header, reader);
+        } else if (!selectsOnlyOwnValues
                 || CellSection.skipExpiry(header, reader) <= request.nowSeconds() + request.uncertaintySeconds()) {
             return appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
@@ -210,7 +215,7 @@ public final class RowProjector {
 
     static byte @Nullable [] evaluateSelector(ReadRequest.Selector selector, VisibleRow row) {
         return switch (selector.kind()) {
-            case VALUE -> row.getValue(selector.columnId());
+            case VALUE, STORED_KEY -> row.getValue(selector.columnId());
             case TTL -> row.getTtl(selector.columnId());
             case WRITE_TIME -> row.getWriteTime(selector.columnId(), false);
             case MAX_WRITE_TIME -> row.getWriteTime(selector.columnId(), true);

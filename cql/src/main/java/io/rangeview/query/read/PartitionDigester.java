@@ -4,8 +4,10 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.ViewCut;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadRequest.Selector.Kind;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -29,15 +31,13 @@ final class PartitionDigester {
     private final Execution execution;
     private final Table view;
     private final Table baseTable;
-    private final List<ReadRequest.Selector> selectors;
+    private final List<Column> baseKey;
 
     PartitionDigester(Execution execution, Table view, Table baseTable) {
         this.execution = execution;
         this.view = view;
         this.baseTable = baseTable;
-        this.selectors = baseTable.getPrimaryKey().stream()
-                .map(column -> new ReadRequest.Selector(column.id(), false))
-                .toList();
+        this.baseKey = baseTable.getPrimaryKey();
     }
 
     /** Adds the rows of {@code ranges} to {@code cursor}, from its snapshots or, if it has none, from new ones. */
@@ -52,7 +52,7 @@ final class PartitionDigester {
 
     private CompletableFuture<PartitionCursor> addRange(
             PartitionCursor cursor, KeyRange keys, SnapshotRetention retention) {
-        ReadRequest request = createRequest(keys).withSnapshots(retention, cursor.snapshotIds());
+        ReadRequest request = createRequest(keys, Kind.VALUE).withSnapshots(retention, cursor.snapshotIds());
         return execution.database().read(request).thenCompose(result -> {
             PartitionCursor next = new PartitionCursor(result.snapshotIds(), cursor.rowDigest() + sumRowHashes(result));
             KeyRange remainingKeys = result.remainingKeys();
@@ -62,17 +62,23 @@ final class PartitionDigester {
         });
     }
 
-    /** Passes the {@link RowMutation#getRowId} of each row of {@code ranges} in {@code cut} to {@code visitor}. See {@link UnorderedScan#scanRanges} for the result. */
+    /**
+     * Passes the {@link RowMutation#getRowId} of each row of {@code ranges} in {@code cut} to {@code visitor}. See {@link UnorderedScan#scanRanges} for the result.
+     * Like a {@link KeyChangeCheck}, it includes the stored rows that an expiry hides, because they can become visible without a key change.
+     */
     CompletableFuture<Long> visitRowHashes(ViewCut cut, List<KeyRange> ranges, long maxRowCount, LongConsumer visitor) {
         return new UnorderedScan(
                         ranges,
-                        keys -> cut.read(createRequest(keys)),
+                        keys -> cut.read(createRequest(keys, Kind.STORED_KEY)),
                         result -> visitRowIds(result, visitor),
                         maxRowCount)
                 .scanRanges();
     }
 
-    private ReadRequest createRequest(KeyRange keys) {
+    private ReadRequest createRequest(KeyRange keys, Kind kind) {
+        List<ReadRequest.Selector> selectors = baseKey.stream()
+                .map(column -> new ReadRequest.Selector(column.id(), kind, false))
+                .toList();
         return new ReadRequest(
                         view.id(),
                         execution.schemaVersion(),
@@ -88,8 +94,8 @@ final class PartitionDigester {
         ByteReader reader = new ByteReader(result.rows());
         int partitionKeySize = baseTable.partitionKey().size();
         for (int rowIndex = 0; rowIndex < result.rowCount(); rowIndex++) {
-            List<byte[]> values = new ArrayList<>(selectors.size());
-            selectors.forEach(_ -> values.add(reader.readRaw(Math.max(0, reader.readInt()))));
+            List<byte[]> values = new ArrayList<>(baseKey.size());
+            baseKey.forEach(_ -> values.add(reader.readRaw(Math.max(0, reader.readInt()))));
             visitor.accept(RowMutation.computeRowId(RowKeys.encodeRowKey(
                     baseTable, values.subList(0, partitionKeySize), values.subList(partitionKeySize, values.size()))));
         }
@@ -100,7 +106,7 @@ final class PartitionDigester {
         long sum = 0;
         for (int rowIndex = 0; rowIndex < result.rowCount(); rowIndex++) {
             int rowOffset = reader.getPosition();
-            selectors.forEach(_ -> reader.skip(Math.max(0, reader.readInt())));
+            baseKey.forEach(_ -> reader.skip(Math.max(0, reader.readInt())));
             sum += Hashes.hashBytes(Arrays.copyOfRange(result.rows(), rowOffset, reader.getPosition()));
         }
         return sum;

@@ -113,7 +113,7 @@ final class RowLayout implements TermCompiler.RowSource {
 
     private static CqlType getValueType(CqlType columnType, Kind kind) {
         return switch (kind) {
-            case VALUE -> columnType;
+            case VALUE, STORED_KEY -> columnType;
             case MAX_WRITE_TIME, MARKER_WRITE_TIME -> ScalarType.BIGINT;
             case ROW_TTL, MARKER_TTL -> ScalarType.INT;
             case WRITE_TIME -> columnType.isMultiCell() ? CollectionType.ofList(ScalarType.BIGINT) : ScalarType.BIGINT;
