@@ -25,5 +25,6 @@ Every refusal for write order is now a `WriteTimeout` for it (`WriteTimestamp.cr
 The tests are `SpeculativeBatchTest.refusalOfABlockingDriversBatchIsNotDefinite` and `refusalOfABlockingDriversSingleWriteIsNotDefinite`.
 The cost is that gocql without speculation, and any driver that sends no name, loses a definite error, also for a clock that is over 2 s slow.
 
-**Still open for the stock Java driver,** by reading: its speculative executions have different timestamps too. `refusalOfAnUndeclaredBatchIsNotDefinite` is expected to fail.
-The same fix would take the definite error from all its applications, although speculation is off by default and the client jar closes the gap.
+**Still open for the stock Java driver,** whose speculative executions have different timestamps too. With one after 25 ms, and three sessions on eight rows, 47 of 119 `Invalid` batches were applied.
+`refusalOfAnUndeclaredBatchIsNotDefinite` is expected to fail.
+No node can tell whether a session speculates, so the same fix would take the definite error from all its applications, although speculation is off by default and the client jar closes the gap.

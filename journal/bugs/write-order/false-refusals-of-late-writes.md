@@ -36,6 +36,6 @@ The stock Java driver ran on three nodes that shared four cores of a busy machin
 
 **Cost.** Eight bytes in each commit entry, and two or three in each part's record.
 
-**What remains.** A foreign write to one partition, and a condition, still count from their apply. The remaining refusals after batches were not traced.
+**What remains.** A foreign write to one partition, and a condition, still count from their apply. In 24 refusals of 5,824 further batches, the bound was 5 to 17 ms before the timestamp, and so still before the other batch's decision.
 
 **Rejected by reasoning:** counting a batch's arrival from the end of its prepares. `ArrivalLog` keeps a writer's least latency of 10 s, so one single write would cancel the gain.
