@@ -17,6 +17,14 @@ from its 2 MiB to the log's 8 MiB, and was not tried. `workerContinuesWithoutHis
 
 ## Soon after a node's loss
 
-**Open.** After one insert among the earlier keys and the stop of the node that had the snapshot, the next page was refused in 4 of 4 runs. Another replica's history counts only once its proofs pass
-the lost snapshot by the clock margin (`SealedCut.queryHistory`), and the digest has changed. Waiting for that margin within the page was not tried.
-`ViewCutTest.provesThatNoRowHasMovedSoonAfterTheLossOfASnapshot` is expected to fail, and shows that the proof holds 10 s later.
+**How it showed.** After one insert among the earlier keys and the stop of the node that had the snapshot, the next page was refused in 4 of 4 runs. With `PER PARTITION LIMIT`, which has no digest,
+another independent model tester needed no write.
+
+**Cause.** Another replica's history counted only once its proofs had passed the lost snapshot by the clock margin (`SealedCut.queryHistory`).
+
+**Fix.** A serial cut has every write that was committed before its request, so it needs no clock to cover the lost one. A page that would be refused now tries one. The testers' reads then continued.
+Waiting for the margin was rejected, because it exceeds a driver's timeout.
+
+**Tests.** `ViewCutTest.provesThatNoRowHasMovedSoonAfterTheLossOfASnapshot`, `CutPagingTest.takesASerialCutIfTheSnapshotsAreLostAndTheReplicasMayLag`.
+
+**Cost.** A refusal comes one cut later, and in an outage up to a `request_timeout` later.

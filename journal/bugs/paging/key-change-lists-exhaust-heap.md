@@ -13,6 +13,14 @@ The 600 pages then took 0.5 s. With one delete added, so that each needs the lis
 
 **Test.** `ViewCutTest.concurrentPagesWaitForTheMemoryOfLongChangeLists`, which fails without the reservation.
 
-**Cost.** One more round trip for the first page after a delete, and one for a long list. A list still has all inserts, although only those of deleted rows matter.
+**Cost.** One more round trip for the first page after a delete, and one for a long list.
 
-**Still open, without a test.** With one delete among the inserts, the tester's 1,000 pages took 7 s, and 615 got `Overloaded`. Before pages shared a cut, all took 0.3 s. A list has every insert, although only those of removed rows matter.
+## One delete among many inserts
+
+With one delete among the inserts, 1,000 pages took 6.9 s, and 696 got `Overloaded`. Before pages shared a cut, all took 0.3 s. A list had every insert, although only those of removed rows matter.
+
+**Fix.** A page first lists the deletes, and then the inserts of those rows and of the ones in its paging state (`listChangesOfRemovedRows`). The replica skips the others without decoding their keys.
+The 1,000 pages then took 1.4 s, and none failed. That costs one more round trip. Test: `ViewCutTest.listsOnlyTheInsertsOfRemovedRows`.
+
+**Open.** If either list exceeds 32 KiB, the page still fetches all changes, because sending every deleted row to every snapshot grows with the square of their count.
+`listsOnlyTheInsertsOfRemovedRowsAfterManyDeletes` is expected to fail.

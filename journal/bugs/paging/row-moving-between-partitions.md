@@ -106,12 +106,39 @@ Afterwards that tester's checker found no wrong result in 881 complete reads und
 
 ## Scans
 
-**Open.** Under the same load, 42 of 103 scans of three pages were wrong. A scan selects all partitions, so nearly every move crosses some boundary, and the rule of `IN` would refuse each scan or `export` of a busy view
-that outlasts `max_staleness`. `export` also reads its token ranges by separate statements. A scan could keep its cut while that is young and continue unchecked afterwards. That was not tried: no client could tell which kind it got.
+Under the same load, 42 of 103 scans of three pages were wrong. A scan selects all partitions, so nearly every move crosses some boundary, and the rule of `IN` would refuse each scan of a busy view
+that outlasts `max_staleness`.
+
+**`export`** reads its token intervals by separate statements, which no cut covers. It now derives a view whose partition key can change from one pass over the base table, where no row moves
+(`DeferredPartitions`, for all partitions). `--part` and `--resume` divide that pass, so they are exact too.
+
+**A CQL scan** keeps its cut as an `IN` does (`CutPager`). It computes no digest and fetches no long list of changes, because each would cover the whole view. If its cut is gone and the history proves nothing,
+it continues in the current rows, and that page has a warning.
+
+Five nodes on four cores had 12,000 rows in 20 partitions, and about 450 moves a second. Each figure is from one run.
+
+| Read | Wrong before | Wrong after | Time before | Time after |
+| --- | --- | --- | --- | --- |
+| Scan of three pages | 215 of 215 | 0 of 176 | 53 ms | 65 ms |
+| The same at `SERIAL` | 51 of 51 | 0 of 39 | 76 ms | 102 ms |
+| The same without moves | 0 of 115 | 0 of 88 | 39 ms | 53 ms |
+| Scan of 10 to 12 s | 1 of 1 | 1 of 1, with the warning | | |
+| `export` | 3 of 3 | 0 of 3 | 2.2 to 2.5 s | 3.0 to 4.4 s |
+
+With buckets, references and TTLs, none of 260 scans of 600 rows in pages of 100 was wrong or refused, about half of them beside 3,000 abandoned scans. Scans also ended after a node's pause or crash.
+
+**Cost.** A later page of a scan can be as old as `max_staleness`, also at `SERIAL`, and opens a cut of its own once the previous one is 1 s old. `export` reads the whole base table however few rows the view has,
+and needs a majority of each base range. `--scan-view` reads the view as before.
+
+**Open.**
+
+- A scan that outlasts its cut while rows cross has only the four choices [above](#across-pages).
+- If the view's clustering key can change too, a scan keeps no cut. At the cut's expiry it would have to resume within a partition from a snapshot of 8 s ago, and be refused if a row had crossed there. That was not tried.
+- A role with `SELECT` on the view alone gets the former `export`, with a warning.
 
 ## Tests
 
-`RowMovingBetweenPartitionsTest` (9 cases fail without a cut; the scan of several pages is expected to fail), `CutPagingTest`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
+`RowMovingBetweenPartitionsTest` (10 cases fail without a cut), `CutPagingTest`, in which the open scans are expected to fail, `BusyViewExportIT`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
 The simulation's workload `cuts` checks a read of several partitions as one read. 132 runs of all scenarios checked 56,163 of them, without a violation.
 
 ## Cost
