@@ -31,10 +31,18 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern PLAIN_NAME = Pattern.compile("\\w+");
 
+    /** Finds a separator or line end without an adjacent NUL character. Text in UTF-16 or UTF-32 has one beside each. */
+    private static final Pattern NARROW_DELIMITER = Pattern.compile("(?<!\\x00)[\\r\\n,;\\t|](?!\\x00)");
+
+    private static final String WIDE_ENCODING_MESSAGE =
+            "the file has NUL characters, like UTF-16 without a byte order mark; pass --encoding, such as UTF-16LE or UTF-16BE";
     private static final int MAX_TITLE_RECORDS = 30;
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
     static CsvHeader findHeader(String sample, TableLayout table, InputOptions options) {
+        if (sample.indexOf(0) >= 0 && !NARROW_DELIMITER.matcher(sample).find()) {
+            throw new TransferException(WIDE_ENCODING_MESSAGE);
+        }
         List<Character> separators =
                 new ArrayList<>(options.separator() == null ? SEPARATORS : List.of(options.separator()));
         if (options.format() == FileFormat.TSV) {
@@ -166,6 +174,9 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     private void checkColumns(TableLayout table, InputOptions options, String sample) {
         if (countMatches() == 0 && lineNumber > 0) {
             throw new TransferException(describeMissingHeader(table, sample));
+        }
+        if (fields.stream().anyMatch(field -> field.text().indexOf(0) >= 0)) {
+            throw new TransferException(WIDE_ENCODING_MESSAGE);
         }
         String location = lineNumber == 0 ? "--columns: " : "the header in line " + lineNumber + ": ";
         List<String> names = fields.stream().map(Field::text).toList();

@@ -2,6 +2,7 @@ package io.rangeview.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataType;
@@ -18,6 +19,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +150,23 @@ class CsvDialectTest {
         valueType = DataTypes.mapOf(DataTypes.BLOB, DataTypes.BLOB);
         assertThat(readValues("{\"id\":\"a\",\"note\":{\"yv4=\":\"AQ==\"}}\n"))
                 .containsExactly("{\"0xcafe\":\"0x01\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+    void refusesAWideEncodingWithoutAByteOrderMark(String encoding) {
+        String text = new String("id,note\na,b\n".getBytes(Charset.forName(encoding)), UTF_8);
+
+        assertThatThrownBy(() -> readValues(text)).hasMessageContaining("--encoding");
+        columnNames = List.of("id", "note");
+        assertThatThrownBy(() -> readValues(text)).hasMessageContaining("--encoding");
+    }
+
+    @Test
+    void keepsNulCharactersInValues() throws IOException {
+        assertThat(readValues("id,note\na,b\0\n")).containsExactly("b\0");
+        columnNames = List.of("id", "note");
+        assertThat(readValues("a,b\0\n")).containsExactly("b\0");
     }
 
     /** Returns the value or the rejection of each row. */
