@@ -5,12 +5,17 @@ import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.request.ReadRequest;
+import io.rangeview.request.RequestException;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.gate.CacheAffinity;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -36,15 +41,33 @@ final class ReplicaSelector {
 
     private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
+    /** An expiry stops a consumer, so it waits this long for a replica that is paused or restarts. */
+    private static final long CURSOR_EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private final CoordinatorEnvironment environment;
     private final BooleanSupplier areLoopsSaturated;
     private final LocalSite localSite;
     private final Long2LongHashMap skipDeadlinesByViewId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final long startNanos;
+
+    /** The value is empty while the node is reachable. A node without an entry has not been reachable since {@link #startNanos}. */
+    private final Map<Long, OptionalLong> unreachableSinceNanosByNodeId = new HashMap<>();
 
     ReplicaSelector(CoordinatorEnvironment environment, BooleanSupplier areLoopsSaturated) {
         this.environment = environment;
         this.areLoopsSaturated = areLoopsSaturated;
         this.localSite = new LocalSite(environment.runtime().nodeId(), environment.metadata());
+        this.startNanos = environment.runtime().getNowNanos();
+        environment.transport().getReachablePeers().forEach(nodeId -> recordReachability(nodeId, true));
+    }
+
+    void recordReachability(long nodeId, boolean isReachable) {
+        if (isReachable) {
+            unreachableSinceNanosByNodeId.put(nodeId, OptionalLong.empty());
+        } else if (getUnreachableSinceNanos(nodeId).isEmpty()) {
+            unreachableSinceNanosByNodeId.put(
+                    nodeId, OptionalLong.of(environment.runtime().getNowNanos()));
+        }
     }
 
     /** Returns the node to ask for cells of {@code range}: this one, or else one of {@code chosenNodeIds}, if it is healthy and no farther. */
@@ -105,10 +128,29 @@ final class ReplicaSelector {
         return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
 
+    /** Returns whether each replica has reported the expiry, or has been unreachable for {@link #CURSOR_EXPIRY_DELAY_NANOS}. */
     boolean hasCursorExpiredOnReachableReplicas(Call call) {
+        long nowNanos = environment.runtime().getNowNanos();
         return getReplicaIds(call.getRange(), call.getOperation()).stream()
-                .filter(environment.transport()::isReachable)
-                .allMatch(call::hasCursorExpiredOn);
+                .allMatch(nodeId -> call.hasCursorExpiredOn(nodeId)
+                        || (!environment.transport().isReachable(nodeId)
+                                && nowNanos - getUnreachableSinceNanos(nodeId).orElse(nowNanos)
+                                        >= CURSOR_EXPIRY_DELAY_NANOS));
+    }
+
+    /** Returns the {@code expiry} that one replica has reported, with a note if another has not answered. */
+    RequestException describeCursorExpiry(Call call, RequestException expiry) {
+        return getReplicaIds(call.getRange(), call.getOperation()).stream().allMatch(call::hasCursorExpiredOn)
+                ? expiry
+                : new RequestException(
+                        expiry.getKind(),
+                        expiry.getCode(),
+                        expiry.getMessage()
+                                + ". A replica of that range is unreachable, so the cursor may work again after its return");
+    }
+
+    private OptionalLong getUnreachableSinceNanos(long nodeId) {
+        return unreachableSinceNanosByNodeId.getOrDefault(nodeId, OptionalLong.of(startNanos));
     }
 
     /** @param preferredNodeId takes precedence over this node, unless it is 0 */

@@ -118,6 +118,7 @@ public final class ShardCoordinator {
         this.lastOverloadNanos = runtime.getNowNanos() - ServiceLimits.MAX_VIEW_LAG_NANOS;
         this.nextCallId = runtime.random().nextLong();
         environment.transport().addPeerListener((nodeId, isReachable) -> {
+            selector.recordReachability(nodeId, isReachable);
             if (!isReachable) {
                 writeWindowsByNodeId.remove(nodeId);
                 replyReservations.releaseNode(nodeId);
@@ -448,7 +449,7 @@ public final class ShardCoordinator {
             call.getOperation().fail(RequestException.createExpiredPage());
         } else if (call.isCursorExpiry(retry.cause()) && selector.hasCursorExpiredOnReachableReplicas(call)) {
             calls.removeCall(call);
-            call.getOperation().fail(retry.cause());
+            call.getOperation().fail(selector.describeCursorExpiry(call, retry.cause()));
         } else if (retry.cause().getCode() == RequestException.Code.FULL_DISK && !call.isOutcomeUnknown()) {
             calls.abandonCall(call);
         } else if (retry.cause().getKind() == RequestException.Kind.OVERLOADED && (isWrite || !call.isInFirstRound())) {

@@ -101,6 +101,26 @@ final class StreamRetentionTest {
     }
 
     @Test
+    void cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesArePaused() {
+        cluster.runFor(Duration.ofMinutes(1));
+        cluster.writeRows(machine, 10, 1, 900);
+        trimStream(machine);
+        trimStream(cluster.getMachine(1));
+        cluster.getMachine(2).getProcess().pause();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        Throwable failure = catchThrowable(() -> readChanges(firstCursor));
+
+        assertThat(failure).as("failure of the read").hasMessageContaining("may have them");
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThatThrownBy(() -> readChanges(firstCursor))
+                .hasMessageContainingAll("The cursor has expired", "may work again");
+        cluster.getMachine(2).getProcess().resume();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(readChanges(firstCursor)).hasSize(11);
+    }
+
+    @Test
     void cursorExpiresBesideADeadReplica() {
         for (int driver = 0; driver < 300; driver++) {
             cluster.writeRows(machine, 1, driver, 900);
@@ -112,8 +132,12 @@ final class StreamRetentionTest {
     }
 
     private void trimLocalStream() {
+        trimStream(machine);
+    }
+
+    private void trimStream(Machine replica) {
         cluster.runFor(Duration.ofSeconds(1));
-        SimulatedStore store = machine.getDisk().getBaseStore();
+        SimulatedStore store = replica.getDisk().getBaseStore();
         store.write(new ImageLog(
                         store,
                         new RangeKeyspace(new RangeLayout(1), 0),
