@@ -11,3 +11,7 @@
 **Rejected.** Waiting for unreachable replicas too: beside a dead node, a consumer would never learn of a real expiry. So a cursor still expires if only a stopped node has its changes.
 
 **Tests.** `StreamRetentionTest.cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesAreSlow` failed before. `cursorExpiresBesideADeadReplica` guards the rejected option.
+
+**Short pauses.** An independent model tester (clients) paused the only replica with the changes for 2 s, and `changes --follow` stopped, because a node is unreachable after one second of silence.
+The expiry now waits until each replica without an answer has been unreachable for 20 s, and then says that the cursor may work again. A real expiry is reported that much later after a node's death or the coordinator's start.
+`cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesArePaused` failed before.
