@@ -64,6 +64,7 @@ final class ReusedJobIdTest {
                 1,
                 false,
                 "/backups",
-                "first");
+                "first",
+                null);
     }
 }

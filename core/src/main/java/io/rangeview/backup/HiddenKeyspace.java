@@ -1,5 +1,9 @@
 package io.rangeview.backup;
 
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Keyspace;
@@ -8,13 +12,30 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.UserType;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Release 0.3.0 allowed a user keyspace {@code system_traces}. The system keyspace of that name would hide its tables, so a restore renames it. */
-final class HiddenKeyspace {
+public final class HiddenKeyspace {
     private static final String OLD_NAME = "system_traces";
     private static final String NEW_NAME = "restored_system_traces";
 
     private HiddenKeyspace() {}
+
+    /** Returns the notice for {@code job}, or null if it cannot have restored a renamed keyspace into {@code schema}. */
+    public static @Nullable String describeRename(Job job, Schema schema) {
+        BackupOptions options = job.specification().backup();
+        boolean mayHaveRenamed = options != null
+                && job.getKind() == JobKind.RESTORE
+                && job.state() == JobState.DONE
+                && !job.specification().isDryRun()
+                && options.targetTable() == null
+                && (options.table() == null || renameTable(options.table()).startsWith(NEW_NAME + "."))
+                && schema.findKeyspace(NEW_NAME) != null;
+        return mayHaveRenamed
+                ? "A backup's keyspace " + OLD_NAME + " is restored as " + NEW_NAME
+                        + ", because a system keyspace now has its name"
+                : null;
+    }
 
     static Schema renameKeyspace(Schema source) {
         Keyspace keyspace = source.findKeyspace(OLD_NAME);

@@ -1,5 +1,6 @@
 package io.rangeview.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullRepair it is a repair of all ranges and all views, and no dry run
  * @param location of a backup or restore, whose {@code rebuiltRows} and {@code scannedBytes} are what it has copied
  * @param backup the name of the backup at {@code location}; empty if the job has none
+ * @param notice how the result of a restore differs from its backup, if it may
  */
 public record JobStatus(
         long id,
@@ -41,7 +43,8 @@ public record JobStatus(
         int rangeCount,
         boolean fullRepair,
         @Nullable String location,
-        @Nullable String backup) {
+        @Nullable String backup,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String notice) {
 
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");

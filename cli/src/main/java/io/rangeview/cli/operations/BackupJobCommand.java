@@ -60,6 +60,9 @@ abstract class BackupJobCommand extends BaseCommand {
                     job.failure()));
         }
         JobStartingCommand.checkJobDone(job);
+        if (job.notice() != null) {
+            getErrorOutput().println(job.notice() + ".");
+        }
         if (!isJson) {
             String outcome = job.dryRun()
                     ? "intact"

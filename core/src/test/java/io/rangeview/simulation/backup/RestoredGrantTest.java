@@ -7,6 +7,7 @@ import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
 import static io.rangeview.simulation.backup.BackupFixtures.submitCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.backup.HiddenKeyspace;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.role.Grant;
@@ -18,6 +19,7 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A role has a grant on a table, and both are restored into an empty schema. */
@@ -27,11 +29,23 @@ final class RestoredGrantTest {
     @Test
     void restoresTheGrantOfAnOrdinaryKeyspace() {
         assertGrantIsRestored("traces", "traces");
+
+        assertThat(describeRenames()).isEmpty();
     }
 
     @Test
     void restoresTheGrantOfARenamedKeyspace() {
         assertGrantIsRestored("system_traces", "restored_system_traces");
+
+        assertThat(describeRenames()).singleElement().asString().contains("restored as restored_system_traces");
+    }
+
+    private List<String> describeRenames() {
+        return getMetadata(cluster).jobs().stream()
+                .map(job ->
+                        HiddenKeyspace.describeRename(job, getMetadata(cluster).schema()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void assertGrantIsRestored(String keyspace, String restoredKeyspace) {

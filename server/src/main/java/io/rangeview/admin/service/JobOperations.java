@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.backup.HiddenKeyspace;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
@@ -109,7 +110,8 @@ final class JobOperations {
                         .count(),
                 specification.isFullRepair(metadata.identity().rangeCount()),
                 backup == null ? null : backup.location(),
-                backup == null ? null : backup.backupName());
+                backup == null ? null : backup.backupName(),
+                HiddenKeyspace.describeRename(job, metadata.schema()));
     }
 
     private static @Nullable String getViewName(ClusterMetadata metadata, JobSpecification specification) {

@@ -60,6 +60,7 @@ class JobEstimatorTest {
                 2,
                 false,
                 null,
+                null,
                 null);
         return estimator.estimateJobs(List.of(job), _ -> List.of(), nowMillis).getFirst();
     }
