@@ -19,9 +19,16 @@
 
 **Rejected.** A hash of the schema in the cursor changes the round file, which 0.4.0 decodes strictly. It also misses the change if another one follows the cursor.
 
-**Cost.** Each new archiver reads the manifest and writes one role file. It reads a segment only if the range's last image is a schema.
+**Second follow-up.** A backup with a discarded schema was still continued once the new history had passed its version, and the last image was not compared if its segment was lost.
+Invariant: a series continues only if each range had the archive's schema at its cursor. From feature version 7, a new archiver gives each range that version, and three ranges a hash of the content (`CursorSchemas`).
+A range compares its current schema, or after a later change its last retained schema image up to the cursor. Its later images must have higher versions. A location that has lost that schema in all three ranges ends the series too.
 
-**Limits.** These follow from the code, and have no test. A backup with a discarded schema is continued if the new history has passed its schema version and all its indexes before the first round.
-The last image is not compared if it is trimmed or its segment is lost.
+On three processes, such a series now ended in a gap. A series of 0.4.0 continued without one through an upgrade, two restarts of all nodes and schema changes.
 
-**Tests.** `ReplacedClusterArchiveTest`: seven cases failed before.
+**Cost.** Each new archiver reads the manifest and writes one role file. If the series has a schema change, it lists one range and reads one segment. A range reads a segment only if its last image is a schema.
+If the schema has changed since the cursor, three ranges scan their retained images once.
+
+**Limits.** Before `upgrade --finalize`, only the earlier checks apply. Afterwards, the discarded schema stays in the series until the next change if the new history's previous schema image is trimmed, and all ranges skip
+from it to a version above the discarded one, after the cursor. A range does not record which version a schema replaced, so that looks like an ordinary change (an expected failure).
+
+**Tests.** `ReplacedClusterArchiveTest`: seven cases failed before the earlier fixes, and four before the last.

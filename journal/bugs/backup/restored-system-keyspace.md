@@ -8,6 +8,7 @@
 
 **Fix.** `HiddenKeyspace` renames it to `restored_system_traces`, with its types. A refusal would have prevented the restore of the backup's roles.
 
-**Test.** `HiddenKeyspaceRestoreTest`.
+**Follow-up.** The grants kept the old name, so those on tables were omitted and those on the keyspace named the system keyspace. They are now renamed too.
+The command also said nothing of the new name. The job's status now has a `notice`, which `restore` prints. No job records the rename, so any later restore of a whole backup has that notice while the keyspace exists.
 
-**Cost.** Grants on that keyspace's tables are not restored.
+**Tests.** `HiddenKeyspaceRestoreTest`, and `RestoredGrantTest`, which failed before.

@@ -15,4 +15,7 @@
 **A regression of that fix,** found by an independent model tester (views and access). After an ordinary removal and the restart of one member, every revocation got `WriteTimeout` for an hour under `max_staleness = '1h'`.
 Each grant of a lease now lists the released nodes, so a restarted or new member learns them (`releasedLeaseStaysKnownThroughARollingRestart`, which failed before).
 
-**Cost.** A release is not stored, and a node of 0.4.0 sends none. If a member learns of none, as after a restart of all nodes (an expected failure) or as the only metadata voter, revocations wait until a lease after the removal at most. With a raised `max_staleness` they are committed, but get `WriteTimeout`.
+A restart of all nodes still lost the release. From feature version 7, the metadata leader commits it (`releasedLeaseStaysKnownThroughARestartOfAllNodes`, which failed before).
+On four processes, a `DROP ROLE` after such a restart took 0.3 s, and had got `WriteTimeout` before.
+
+**Cost.** One metadata entry for each removal. Before `upgrade --finalize` a release is not stored (an expected failure), and a node of 0.4.0 sends none. If a member learns of none, revocations wait until a lease after the removal at most. With a raised `max_staleness` they are committed, but get `WriteTimeout`.

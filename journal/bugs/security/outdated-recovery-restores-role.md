@@ -14,17 +14,30 @@ newer schema do not count, since they would hide a missed revocation.
 The first version also counted new roles and grants, whose loss gives nobody access. A node that had created a role after the first recovery then refused the second, and had to be emptied
 (`RevocationTest.dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst`).
 
-**Limit.** The recovered node accepts the old roles until the operator repeats the recovery. The command prints the role version, so comparing the survivors first avoids that.
-Until it hears of another survivor, its input equals that of a history without the drop, so no fix covers that time. Afterwards, one could. Stopping the recovered nodes would let any
-long-absent node stop a serving cluster. `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored` and `recoveryBesideARunningSurvivorRestoresNoDroppedRole` are expected to fail.
+**Second fix.** The recovered nodes still kept the role, also after the operator had emptied the survivor that was ahead. Invariant: a revocation that a survivor has stored holds on the recovered nodes once they have met.
+
+- Each recovery stores the roles of its point. A survivor that refuses it first sends its peers what it has revoked since that point (`MissedRevocation`), and waits up to 3 s until they have stored that.
+- Those apply only to a role of the same id, and keep the roles, grants and passwords that were added since the recovery.
+- A recovered group that has restarted commits nothing until `confirm-disks`. So a peer keeps them in its metadata file, outside the replicated state, and enforces them until they are committed.
+- That command leaves the role version, so a second recovery on the other survivor still replaces the first.
+- A node takes no roles from a lease of a later epoch. The survivor that was ahead had otherwise taken the dropped role back until it exited.
+
+On three processes, the recovered node refused a dropped role and a replaced password after the other survivor's start. Before, it accepted both.
+
+**Limits.** Until it hears of another survivor, the recovered node's input equals that of a history without the drop, so no fix covers that time. Revocations before `upgrade --finalize` are neither counted nor sent.
+Both have expected failures in `RevocationTest`. These follow from the code:
+
+- Each start of the refusing survivor repeats its revocations, also of a grant that was given again since.
+- Of two missed passwords of one role on two survivors, the first to arrive stays.
+- A revocation misses the grant on a view that was renamed since the recovery.
 
 **Failed attempt.** A survivor that was ahead only in its roles adopted the recovery, and submitted a drop of each role that differed from its own. Both tests then passed. But a survivor that returned
 later also dropped a role that had been created since the recovery. And it adopts before the drop commits, so a crash in between would lose the only record of the revocation. Four test cases of the exit and the second recovery failed too.
-A sound merge needs the roles of the recovery point as its base, and must commit before the survivor adopts. That was not built.
+A sound merge needs the roles of the recovery point as its base, and a durable record at all times.
 
 **Follow-up.** An independent model tester (disks) dropped another role between the two recoveries. Both survivors then had equal counts of different changes, so the second recovery undid that drop without a refusal.
 A node that has revoked access since a recovery now refuses one from another branch (`secondRecoveryUndoesNoDropThatFollowedTheFirst`). If each survivor has a revocation that the other lacks, one must be emptied.
 
-**Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`.
+**Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`. For the second fix, `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored`, `recoveryBesideARunningSurvivorRestoresNoDroppedRole` and `survivorTakesNoDroppedRoleFromTheLeaseOfARecoveredNode` failed before. `MissedRevocationTest` has the rules of the merge.
 
-**Cost.** One more number in the metadata. A recovered metadata file has format version 3 once a role has changed. Changes before `upgrade --finalize` are not counted.
+**Cost.** One more number in the metadata, and a copy of the roles for each recovery, in format version 3 of the file. A survivor with missed revocations exits up to 3 s later.

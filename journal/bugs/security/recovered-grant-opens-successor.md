@@ -8,6 +8,9 @@
 
 **Fix.** It revokes a grant if the name's table has another id and the name may have been dropped meanwhile. Drops are known by a hash of the name, so a truncated table can rarely lose its grants too.
 
-**Still open.** The schema does not record the drop of a keyspace, so a grant on a keyspace that was dropped and created again in those versions stays.
+**Follow-up.** The schema did not record the drop of a keyspace, so a grant on a keyspace that was dropped and created again in those versions stayed. On three processes, its role read the new table.
+Such drops are now recorded in further hash buckets of the same map, which 0.4.0 carries along. The role then got `Unauthorized`.
 
-**Test.** `RevocationTest.recoveryKeepsTheGrantOnATruncatedTableButNotOnADroppedOne` failed before.
+**Limit.** A drop that a node of 0.4.0 has executed leaves no record, and the survivor's input then equals that of a history in which only the tables were dropped.
+
+**Tests.** In `RevocationTest`, `recoveryKeepsTheGrantOnATruncatedTableButNotOnADroppedOne` and `recoveryKeepsTheGrantOnAnAlteredKeyspaceButNotOnADroppedOne` failed before.

@@ -200,6 +200,54 @@ class RevocationTest {
     }
 
     @Test
+    void recoveredNodeHonoursNoRoleWhoseDropARunningSurvivorHas() {
+        SimulatedCluster cluster = createClusterWithRole(4);
+        recoverWithoutDrop(cluster);
+
+        cluster.restartNode(0);
+
+        assertThatThrownBy(() -> cluster.getSimulator().runFor(Duration.ofSeconds(5)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        assertRecoveredNodeRefusesRole(cluster);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[recovered node honours the dropped role]")
+    void recoveredNodeHonoursNoRoleWhoseDropAStoppedSurvivorHas() {
+        SimulatedCluster cluster = createClusterWithRole(4);
+
+        recoverWithoutDrop(cluster);
+
+        assertRecoveredNodeRefusesRole(cluster);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[recovered node honours the dropped role]")
+    void recoveredNodeHonoursNoRoleThatWasDroppedBeforeTheFinalization() {
+        SimulatedCluster cluster = createClusterBeforeFinalization();
+        recoverWithoutDrop(cluster);
+
+        cluster.restartNode(0);
+        cluster.getSimulator().runFor(Duration.ofSeconds(5));
+
+        assertRecoveredNodeRefusesRole(cluster);
+    }
+
+    /** Leaves only node 2 running, which has missed the drop. */
+    private static void recoverWithoutDrop(SimulatedCluster cluster) {
+        cluster.killNode(2);
+        dropRole(cluster, 0);
+        cluster.killNode(3);
+        recoverMetadata(cluster, 2);
+    }
+
+    private static void assertRecoveredNodeRefusesRole(SimulatedCluster cluster) {
+        assertThat(honoursRole(cluster.getNode(2)))
+                .as("recovered node honours the dropped role")
+                .isFalse();
+    }
+
+    @Test
     void dropHoldsAfterASecondMetadataRecoveryReplacedTheFirst() {
         SimulatedCluster cluster = createClusterWithRole(3);
         cluster.killNode(2);
