@@ -11,3 +11,5 @@
 Drift that no job has reported names no table, so from feature version 7 only a repair that covers every view counts and clears it (`RepairTotalsTest`). Excluding each repair with `--view` failed two cases of `PeerCopyTest`, whose cluster has one view. A repair with `--ranges` still counts it, as the manual says.
 
 **Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest`.
+
+**Not changed.** The backup card stays green while the banner reports a stalled archive. After the removal of a location, the hint names the gap, but not the loss of all earlier times.
