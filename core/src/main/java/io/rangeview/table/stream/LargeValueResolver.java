@@ -41,9 +41,7 @@ final class LargeValueResolver {
     /** Loads the value of {@code cell} if the row at {@code rowKey} still has it, and otherwise leaves it to {@link #loadRemovedValues}. */
     void requestValue(byte[] rowKey, Cell cell) {
         ByteBuffer reference = ByteBuffer.wrap(cell.payload());
-        if (valuesByReference.containsKey(reference)
-                || imageValuesByReference.containsKey(reference)
-                || removedReferences.contains(reference)) {
+        if (valuesByReference.containsKey(reference) || imageValuesByReference.containsKey(reference)) {
             return;
         }
 
@@ -52,6 +50,8 @@ final class LargeValueResolver {
                 BaseRow.decodeLiveCells(snapshot.get(Family.ROWS, rowKey)).cells(), cell.columnId());
         if (currentCell != null && currentCell.isLarge() && reference.equals(ByteBuffer.wrap(currentCell.payload()))) {
             valuesByReference.put(reference, LargeCells.loadValue(snapshot, rowKey, cell));
+            // Another row may have lost an equal value.
+            removedReferences.remove(reference);
         } else {
             removedReferences.add(reference);
             removedReferenceHashes.add(Hashes.hashBytes(cell.payload()));

@@ -2,6 +2,7 @@ package io.rangeview.table.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
@@ -9,8 +10,12 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.stream.ChangeCursor;
 import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
@@ -36,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ChangeStreamTest {
     private static final String LARGE_A = TestStream.LARGE_A;
     private static final String LARGE_B = TestStream.LARGE_B;
+    private static final int TAGS = 21;
 
     private final TestRange range = new TestRange();
     private final TestStream stream = new TestStream(range);
@@ -257,6 +263,26 @@ final class ChangeStreamTest {
     }
 
     @Test
+    void loadsALargeValueFromItsRowAlthoughATruncatedRowOfThePageHadAnEqualOne() {
+        List<Column> columns = new ArrayList<>(getTable().getColumns());
+        columns.add(new Column(TAGS, "tags", CollectionType.ofSet(ScalarType.TEXT), ColumnKind.REGULAR, false));
+        setTable(getTable().withColumns(columns));
+        write(addTag(LARGE_A, 0));
+        ChangeCursor cursor = readLatestCursor();
+        write(TestRange.update(1, TestRange.STATUS, "x"));
+        setTable(getTable().withId(getSchema().nextTableId()));
+        writeNewTable(addTag("temporary", 10));
+        writeNewTable(addTag(LARGE_A, 0));
+        range.apply(Command.encodeExpireRows(TestRange.NOW_MICROS + 20_000_000));
+        writeNewTable(TestRange.update(1, TestRange.STATUS, "y"));
+
+        assertThat(stream.readPage(cursor, 100))
+                .hasValueSatisfying(changes -> assertThat(changes)
+                        .map(change -> change.operation().name())
+                        .containsExactly("UPDATE", "TRUNCATE", "INSERT", "UPDATE", "UPDATE", "UPDATE", "END"));
+    }
+
+    @Test
     void showsTheExpiryOfAValueAsAnUpdateAndThatOfARowAsAnExpiry() {
         write(updateWithTtl(TestRange.NOTE, LARGE_A, 10));
         write(updateWithTtl(TestRange.STATUS, "x", 20));
@@ -377,6 +403,12 @@ final class ChangeStreamTest {
                 List.of(new RowOperation.Assignment(columnId, Values.encodeText(value))),
                 List.of(),
                 ttlSeconds);
+    }
+
+    private static RowOperation addTag(String tag, int ttlSeconds) {
+        byte[] elements = Values.encodeElements(List.of(Values.encodeText(tag)));
+        var update = new ElementUpdate(TAGS, ElementUpdate.Kind.ADD, null, elements);
+        return new RowOperation.Upsert(List.of(Values.encodeInt(1)), false, List.of(), List.of(update), ttlSeconds);
     }
 
     private static byte[] encodeLaterWrite(int tableId, RowOperation operation) {
