@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -8,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.server.directory.CredentialFiles;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.server.directory.NodeMover;
@@ -19,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +135,40 @@ class CopiedClusterTest {
     }
 
     @Test
+    void copyWithoutRequireCredentialsCannotTakeTheIdOfANodeWithTls() throws Exception {
+        copyRunningNodeWithTls();
+        NodeConfiguration configuration = NodeConfiguration.parseSettings(
+                Map.of("address", copy.getAddress(1), "data_directory", "data1"), root.resolve("copy"));
+
+        try (DataDirectory directory = DataDirectory.lockDirectory(configuration.dataDirectory())) {
+            assertThatThrownBy(() -> NodeMover.moveNode(configuration, directory))
+                    .hasMessageContaining("still runs at " + original.getAddress(1));
+        }
+    }
+
+    @Test
+    void copyWithAnUnusablePasswordFileCannotTakeTheIdOfARunningNode() throws Exception {
+        copyRunningNodeWithTls();
+        Path passwordFile = getConfiguration(1).clusterDirectory().resolve("admin-password");
+        Files.setPosixFilePermissions(passwordFile, PosixFilePermissions.fromString("rw-r--r--"));
+
+        assertThatThrownBy(() -> moveNode(1)).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void copyWithAnotherAuthorityTakesTheIdOnlyAfterTheOriginalHasStopped() throws Exception {
+        copyRunningNodeWithTls();
+        new CredentialFiles(root.resolve("authority")).generateAuthority();
+        Files.write(
+                getConfiguration(1).clusterDirectory().resolve("ca.crt"),
+                Files.readAllBytes(root.resolve("authority/ca.crt")));
+
+        assertThatThrownBy(() -> moveNode(1)).hasMessageContainingAll(original.getAddress(1), "untrusted certificate");
+        original.stopNode(1);
+        assertThatCode(() -> moveNode(1)).doesNotThrowAnyException();
+    }
+
+    @Test
     void restoredOnlyNodeWaitsForOneConfirmation() throws Exception {
         copyCluster(1);
         Files.move(original.getDataDirectory(1), root.resolve("unused"));
@@ -158,8 +195,18 @@ class CopiedClusterTest {
         assertThat(catchThrowable(() -> moveNode(1))).as("refusal of move-node").isNotNull();
     }
 
+    private void copyRunningNodeWithTls() throws IOException, InterruptedException {
+        copyCluster(1, Map.of("require_credentials", true));
+        original.startNode(1);
+        original.waitUntilHealthy();
+    }
+
     private void copyCluster(int nodeCount) throws IOException, InterruptedException {
-        original = EmbeddedCluster.startCluster(root.resolve("original"), nodeCount, Map.of());
+        copyCluster(nodeCount, Map.of());
+    }
+
+    private void copyCluster(int nodeCount, Map<String, Object> settings) throws IOException, InterruptedException {
+        original = EmbeddedCluster.startCluster(root.resolve("original"), nodeCount, settings);
         resources.add(original);
         originalStatus = original.getClient(1).getStatus();
         NODE_NUMBERS.subList(0, nodeCount).forEach(original::stopNode);

@@ -10,7 +10,12 @@ import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.storage.ChecksummedFile;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.nio.file.NoSuchFileException;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a stopped node start at another address, as the same member of the same cluster. */
 public final class NodeMover {
@@ -42,12 +47,25 @@ public final class NodeMover {
         return original != null && original.getAddresses().contains(info.getInternodeAddress());
     }
 
-    /** Another node may have taken the address, so only the id is evidence. Reading it needs the superuser's password, which a node may lack. */
+    /** Another node may have taken the address, so only the id is evidence. The original may differ from its copy in {@code require_credentials}. */
     private static boolean isRunning(NodeInfo info, NodeConfiguration configuration) {
         try {
-            ClientCredentials credentials = configuration.requiresCredentials()
-                    ? new ClusterDirectory(configuration.clusterDirectory()).readClientCredentials()
-                    : null;
+            return hasSameId(info, null, configuration);
+        } catch (AdminException plainFailure) {
+            ClientCredentials credentials =
+                    plainFailure.getCause() instanceof ConnectException ? null : findCredentials(configuration);
+            try {
+                return credentials != null && hasSameId(info, credentials, configuration);
+            } catch (AdminException _) {
+                return false;
+            }
+        }
+    }
+
+    /** @throws ConfigurationException if a node answers, but its id cannot be read with {@code credentials} */
+    private static boolean hasSameId(
+            NodeInfo info, @Nullable ClientCredentials credentials, NodeConfiguration configuration) {
+        try {
             return new AdminClient(info.address(), info.adminPort(), credentials)
                             .describeNode()
                             .id()
@@ -58,9 +76,25 @@ public final class NodeMover {
                         + " and refuses the password, so it may be the original. Stop it, or put its password into "
                         + configuration.clusterDirectory());
             }
-            return false;
-        } catch (ConfigurationException _) {
-            return false;
+            if (exception.getCause() instanceof SSLHandshakeException handshakeFailure
+                    && handshakeFailure.getCause() instanceof CertificateException) {
+                throw new ConfigurationException("a node runs at " + info.formatName()
+                        + " with an untrusted certificate, so it may be the original. Stop it, or add its authority to ca.crt in "
+                        + configuration.clusterDirectory());
+            }
+            throw exception;
+        }
+    }
+
+    /** Returns null if the node lacks the superuser's password, and throws if its files are unusable. */
+    private static @Nullable ClientCredentials findCredentials(NodeConfiguration configuration) {
+        try {
+            return new ClusterDirectory(configuration.clusterDirectory()).readClientCredentials();
+        } catch (ConfigurationException exception) {
+            if (exception.getCause() instanceof NoSuchFileException) {
+                return null;
+            }
+            throw exception;
         }
     }
 }
