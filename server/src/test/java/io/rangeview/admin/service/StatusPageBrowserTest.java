@@ -5,6 +5,14 @@ import static io.rangeview.testing.Browser.PHONE_WIDTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.job.ArchiveProgress;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobProgress;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.schema.Schema;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
@@ -16,6 +24,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +92,32 @@ class StatusPageBrowserTest {
 
         assertThat(browser.findElement("#retained-size").getDomProperty("textContent"))
                 .endsWith("on the live nodes");
+    }
+
+    @Test
+    void showsTheProblemOfAnArchiveOnTheBackupCardAndInItsJob() throws IOException {
+        FakeNode node = new FakeNode();
+        ClusterMetadata metadata = node.getMetadata();
+        var archive = new ArchiveProgress(1000 * System.currentTimeMillis(), 0, 0, 0, "permission denied");
+        var progress = new JobProgress(0, false, 0, 0, List.of(), List.of(), 0, 0, 0, null, archive);
+        node.metadataOverride = new ClusterMetadata(
+                metadata.version(),
+                metadata.identity(),
+                metadata.members(),
+                metadata.ranges(),
+                metadata.schema(),
+                List.of(
+                        createBackupJob(1, JobKind.BACKUP, JobState.DONE, Map.of()),
+                        createBackupJob(2, JobKind.ARCHIVE, JobState.RUNNING, Map.of(1L, progress))),
+                List.of(),
+                List.of(),
+                JobTotals.ZERO);
+        browser.openPage("http://" + startServer(node, null), DESKTOP_WIDTH);
+        browser.waitForText("Archive lag");
+
+        assertThat(browser.findElement("#overview .card:nth-child(3)").getDomProperty("className"))
+                .isEqualTo("card stale");
+        assertThat(browser.findElement("#jobs").getDomProperty("textContent")).contains("permission denied");
     }
 
     @Test
@@ -165,5 +200,22 @@ class StatusPageBrowserTest {
     private String startServer(FakeNode node, AdminServer.Security security) throws IOException {
         server = new AdminServer(new InetSocketAddress("127.0.0.1", 0), node, security, false);
         return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static Job createBackupJob(long id, JobKind kind, JobState state, Map<Long, JobProgress> progress) {
+        var specification =
+                JobSpecification.createBackupJob(kind, 2, BackupOptions.createForBackup("/backups", "first", 0), false);
+        long nowMillis = System.currentTimeMillis();
+        return new Job(
+                id,
+                specification,
+                false,
+                state,
+                0,
+                progress,
+                nowMillis,
+                state == JobState.DONE ? nowMillis : 0,
+                JobTotals.ZERO,
+                null);
     }
 }

@@ -38,7 +38,7 @@ export class JobPanel {
       {title: 'Job', className: 'wrapped', getContent: ({status}) => describeJob(status)},
       {title: 'State', getContent: ({status}) => createBadge(status.state)},
       {title: 'Covers', className: 'wrapped', getContent: ({status}) => describeScope(status, rangeCount)},
-      {title: 'Result', className: 'wrapped', getContent: (job) => createResult(job, jobs)},
+      {title: 'Result', className: 'wrapped', getContent: (job) => createResult(job, dashboard)},
       {title: 'Submitted', className: 'number', getContent: ({status}) => formatTime(status.start_time_millis)},
       {title: 'End', className: 'number', getContent: (job) => describeEnd(job, nowMillis)},
     ];
@@ -69,7 +69,7 @@ function describeRanges({first_range: first, last_range: last, range_count: coun
   return count === last - first + 1 ? `only ranges ${first}-${last}` : `only ${formatCount(count)} ranges`;
 }
 
-function createResult(job, jobs) {
+function createResult(job, {jobs, backup}) {
   const {status} = job;
   if (status.failure !== null) {
     return status.failure;
@@ -78,7 +78,8 @@ function createResult(job, jobs) {
     return status.kind === 'REPAIR' ? createRepairResult(status, jobs) : describeWork(status);
   }
   if (status.kind === 'ARCHIVE') {
-    return `archived ${formatBytes(status.scanned_bytes)}`;
+    const problem = backup?.archive?.job_id === status.id ? backup.archive.problem : null;
+    return `archived ${formatBytes(status.scanned_bytes)}${problem === null ? '' : `; ${problem}`}`;
   }
   if (status.state === 'CANCELLED') {
     return '–';

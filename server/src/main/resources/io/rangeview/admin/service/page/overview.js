@@ -4,6 +4,8 @@ import {createElement, getElement, replaceContent} from './dom.js';
 import {formatAge, formatBytes, formatCount, formatDuration, formatPercentage, formatQuantity} from './format.js';
 import {computeDiskUsedFraction, DISK_WARNING_FRACTION} from './nodes.js';
 
+const MAX_ARCHIVE_LAG_MILLIS = 60_000;
+
 const HEADLINES_BY_UPGRADE_STATE = {
   UPGRADING: 'Upgrading',
   READY_TO_FINALIZE: 'Ready to finalize',
@@ -74,7 +76,8 @@ function createBackupCard({
   archive,
   failures,
 }) {
-  const colourClass = endTimeMillis === 0 ? 'stale' : 'fresh';
+  const isArchiveBehind = archive !== null && (archive.problem !== null || archive.lag_millis > MAX_ARCHIVE_LAG_MILLIS);
+  const colourClass = endTimeMillis === 0 || isArchiveBehind ? 'stale' : 'fresh';
   return createCard(
     'Last complete backup',
     failures.length > 0 ? 'down' : colourClass,
