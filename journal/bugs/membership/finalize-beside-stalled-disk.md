@@ -10,4 +10,4 @@
 
 **Test.** `ClusterStatusBuilderTest.finalizesAnUpgradeOnlyWhileNoDiskIsStalled`.
 
-**Cost.** None. A disk that has hung for less than 10 s is not reported yet.
+**Cost.** None. An [idle node](finalize-beside-idle-hung-disk.md) did not report a hung disk.

@@ -21,6 +21,7 @@ import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.net.InetAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     @Override
     public CompletableFuture<Map<Long, NodeStatus>> collectStatuses() {
         return statusExchange.collectStatuses();
+    }
+
+    @Override
+    public CompletableFuture<Set<Long>> probeDisks() {
+        return statusExchange.probeDisks();
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.rangeview.server.config.ConfigurationException;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.DataDirectory;
+import io.rangeview.server.directory.DiskProbe;
 import io.rangeview.server.directory.FeatureVersionFile;
 import io.rangeview.server.directory.FormerPeers;
 import io.rangeview.server.directory.NodeIdentity;
@@ -345,7 +346,8 @@ final class NodeInstance {
                 runtime.getShards().getFirst(),
                 internodeServer.getTransports().getFirst(),
                 localStatusSupplier,
-                node::pollSurvivorChecks);
+                node::pollSurvivorChecks,
+                new DiskProbe(directory)::startWrite);
         statusExchange.start();
         activeFeatureVersion =
                 () -> findActiveFeatureVersion(node.getMetadataService().getMetadata());

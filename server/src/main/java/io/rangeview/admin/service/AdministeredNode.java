@@ -13,6 +13,7 @@ import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the admin API needs from the node that it runs on. Thread-safe. */
@@ -29,6 +30,9 @@ public interface AdministeredNode {
 
     /** Returns the status of each node that answers in time, this one included, by node id. */
     CompletableFuture<Map<Long, NodeStatus>> collectStatuses();
+
+    /** See {@link StatusExchange#probeDisks}. */
+    CompletableFuture<Set<Long>> probeDisks();
 
     /** See {@link StatusExchange#pollSurvivorChecks}. */
     CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(Map<Integer, Long> survivorIdsByRange);

@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import io.rangeview.codec.Json;
 import io.rangeview.codec.protobuf.ProtobufMessage;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.DiskStallDetector;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.Channel;
@@ -31,16 +32,19 @@ import java.util.function.Supplier;
  */
 public final class StatusExchange {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(DiskStallDetector.STALL_SECONDS);
 
     private record Round(
             Map<Integer, Long> survivorIdsByRange,
+            boolean probesDisks,
             long deadlineNanos,
             Set<Long> awaitedNodeIds,
             Map<Long, byte[]> responses,
             Map<Integer, SurvivorCheck.Result> checkResults,
             Consumer<Round> callback) {}
 
-    private record Request(List<Integer> checkedRanges) implements ProtobufMessage {}
+    /** @param probesDisk whether the node answers only after a successful write to its disk */
+    private record Request(List<Integer> checkedRanges, boolean probesDisk) implements ProtobufMessage {}
 
     private record Response(List<Long> reachableIds, Map<Integer, SurvivorCheck.Result> checkResults, byte[] json)
             implements ProtobufMessage {}
@@ -49,13 +53,16 @@ public final class StatusExchange {
     private final Transport transport;
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller;
+    private final Supplier<CompletableFuture<Void>> diskProbe;
     private final RpcChannel<Request> channel;
 
     public StatusExchange(
             ShardRuntime runtime,
             Transport transport,
             Supplier<CompletableFuture<NodeStatus>> localStatusSupplier,
-            Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller) {
+            Function<List<Integer>, CompletableFuture<Map<Integer, SurvivorCheck.Result>>> survivorCheckPoller,
+            Supplier<CompletableFuture<Void>> diskProbe) {
+        this.diskProbe = diskProbe;
         this.runtime = runtime;
         this.transport = transport;
         this.localStatusSupplier = localStatusSupplier;
@@ -75,6 +82,7 @@ public final class StatusExchange {
         runtime.loop()
                 .execute(() -> startRound(
                         Map.of(),
+                        false,
                         round -> result.completeAsync(
                                 () -> decodeResponses(round.responses()),
                                 task -> runtime.foregroundWorkers().run(task, () -> {}))));
@@ -85,16 +93,29 @@ public final class StatusExchange {
     public CompletableFuture<Map<Integer, SurvivorCheck.Result>> pollSurvivorChecks(
             Map<Integer, Long> survivorIdsByRange) {
         CompletableFuture<Map<Integer, SurvivorCheck.Result>> result = new CompletableFuture<>();
-        runtime.loop().execute(() -> startRound(survivorIdsByRange, round -> result.complete(round.checkResults())));
+        runtime.loop()
+                .execute(() -> startRound(survivorIdsByRange, false, round -> result.complete(round.checkResults())));
         return result;
     }
 
-    private void startRound(Map<Integer, Long> survivorIdsByRange, Consumer<Round> callback) {
+    /** Returns the ids of the nodes that complete a write to their disk in time. Nodes of 0.4.0 answer without one. Thread-safe. */
+    public CompletableFuture<Set<Long>> probeDisks() {
+        CompletableFuture<Set<Long>> result = new CompletableFuture<>();
+        runtime.loop()
+                .execute(() -> startRound(
+                        Map.of(),
+                        true,
+                        round -> result.complete(round.responses().keySet())));
+        return result;
+    }
+
+    private void startRound(Map<Integer, Long> survivorIdsByRange, boolean probesDisks, Consumer<Round> callback) {
         List<Long> nodeIds = new ArrayList<>(transport.getReachablePeers());
         nodeIds.add(runtime.nodeId());
         Round round = new Round(
                 survivorIdsByRange,
-                runtime.getNowNanos() + TIMEOUT_NANOS,
+                probesDisks,
+                runtime.getNowNanos() + (probesDisks ? PROBE_TIMEOUT_NANOS : TIMEOUT_NANOS),
                 new HashSet<>(nodeIds),
                 new TreeMap<>(),
                 new TreeMap<>(),
@@ -109,15 +130,18 @@ public final class StatusExchange {
                 .toList();
         channel.startCall(
                 route,
-                new Request(ranges),
+                new Request(ranges, round.probesDisks()),
                 Response.class,
                 Math.max(0, round.deadlineNanos() - runtime.getNowNanos()),
                 response -> handleResponse(route, round, response));
     }
 
     private void handleRequest(RpcEndpoint.Caller caller, Request request) {
+        CompletableFuture<Void> probe =
+                request.probesDisk() ? diskProbe.get() : CompletableFuture.completedFuture(null);
         survivorCheckPoller
                 .apply(request.checkedRanges())
+                .thenCombine(probe, (checkResults, _) -> checkResults)
                 .thenAcceptBoth(
                         localStatusSupplier.get(),
                         (checkResults, status) -> runtime.foregroundWorkers()

@@ -9,9 +9,12 @@ import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.DiskStallDetector;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reports and finalizes an upgrade. The instance methods block. */
@@ -52,17 +55,30 @@ record UpgradeOperations(AdministeredNode node, MetadataAccess metadataAccess) {
         if (status.state() != State.READY_TO_FINALIZE) {
             return status;
         }
+        checkDisks(
+                metadata,
+                nodeId -> statuses.containsKey(nodeId) && statuses.get(nodeId).isDiskStalled(),
+                "is stalled");
+        // An idle node does not notice a hung disk.
+        Set<Long> writableNodeIds = MetadataAccess.awaitResult(node.probeDisks(), "the node is stalled");
+        checkDisks(
+                metadata,
+                nodeId -> !writableNodeIds.contains(nodeId),
+                "has not completed a write within " + DiskStallDetector.STALL_SECONDS + " s");
+        metadataAccess.submitCommand(new MetadataCommand.FinalizeUpgrade(status.targetFeatureVersion()));
+        return getStatus();
+    }
+
+    private static void checkDisks(ClusterMetadata metadata, LongPredicate hasDiskFault, String faultDescription) {
         for (Member member : metadata.members()) {
-            NodeStatus memberStatus = statuses.get(member.getId());
-            if (memberStatus != null && memberStatus.isDiskStalled()) {
+            if (hasDiskFault.test(member.getId())) {
                 throw new AdminException(
                         HttpURLConnection.HTTP_CONFLICT,
                         "cannot finalize, because the disk of node "
-                                + member.info().formatName() + " is stalled; repair the disk or remove the node");
+                                + member.info().formatName() + " " + faultDescription
+                                + "; repair the disk or remove the node");
             }
         }
-        metadataAccess.submitCommand(new MetadataCommand.FinalizeUpgrade(status.targetFeatureVersion()));
-        return getStatus();
     }
 
     private Map<Long, NodeStatus> collectStatuses() {

@@ -320,6 +320,12 @@ class ClusterStatusBuilderTest {
         assertThat(node.commands).isEmpty();
 
         replaceStatus(3, NodeStatus.ClockState.EXACT, false);
+        node.hungDiskNodeId = 3;
+        assertThatThrownBy(operations::startFinalization)
+                .hasMessageContaining("the disk of node 127.0.0.3 has not completed a write");
+        assertThat(node.commands).isEmpty();
+
+        node.hungDiskNodeId = 0;
         operations.startFinalization();
         assertThat(node.commands).containsExactly(new MetadataCommand.FinalizeUpgrade(latestVersion));
     }

@@ -44,6 +44,7 @@ import io.rangeview.transport.netty.TrafficFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,10 +53,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Node 1 of a healthy cluster with nodes 1 to 3, two ranges that node 1 leads, and the view {@code ks.by_driver}. */
 final class FakeNode implements AdministeredNode, MetadataService {
     volatile long warmingNodeId;
+    volatile long hungDiskNodeId;
     volatile List<Long> replayingNodeIds = List.of();
     static final int VIEW_ID = 2;
     static final ClusterIdentity IDENTITY = new ClusterIdentity(new UUID(1, 2), "test", 2, 1, 3);
@@ -264,6 +267,13 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public boolean isWarmingUp(long nodeId) {
         return nodeId == warmingNodeId;
+    }
+
+    @Override
+    public CompletableFuture<Set<Long>> probeDisks() {
+        return completedFuture(statuses.keySet().stream()
+                .filter(nodeId -> nodeId != hungDiskNodeId)
+                .collect(Collectors.toSet()));
     }
 
     @Override

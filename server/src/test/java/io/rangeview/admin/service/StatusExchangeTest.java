@@ -90,6 +90,26 @@ class StatusExchangeTest {
                 .isCompletedWithValue(Map.of(0, SurvivorCheck.Result.INTACT, 1, SurvivorCheck.Result.DAMAGED));
     }
 
+    @Test
+    void nodeWithAHungDiskAnswersAStatusRequestButNoProbe() {
+        Map<Long, NodeStatus> statuses = new FakeNode().statuses;
+        var peer = new SingleNode(2);
+        node.peers.put(peer.id, peer);
+        peer.peers.put(node.id, node);
+        node.isDamaging = false;
+        peer.isDamaging = false;
+        peer.diskWrite = new CompletableFuture<>();
+        peer.startExchange(statuses.get(peer.id));
+        var exchange = node.startExchange(statuses.get(NODE_ID));
+
+        var writableNodeIds = exchange.probeDisks();
+        var collectedStatuses = exchange.collectStatuses();
+        node.runTasks();
+
+        assertThat(writableNodeIds.getNow(null)).containsExactly(NODE_ID);
+        assertThat(collectedStatuses.getNow(null)).containsOnlyKeys(NODE_ID, peer.id);
+    }
+
     /** Runs tasks on the caller's thread, timers last, and delivers messages to itself and its peers. Any other exception escapes. */
     private final class SingleNode implements EventLoop, WorkerPool, Transport {
         private final long id;
@@ -97,6 +117,7 @@ class StatusExchangeTest {
         private MessageHandler handler;
         private boolean isDamaging = true;
         private int refusalCount;
+        private CompletableFuture<Void> diskWrite = CompletableFuture.completedFuture(null);
 
         SingleNode(long id) {
             this.id = id;
@@ -114,7 +135,8 @@ class StatusExchangeTest {
                             .distinct()
                             .collect(Collectors.toMap(
                                     range -> range,
-                                    _ -> id == NODE_ID ? SurvivorCheck.Result.INTACT : SurvivorCheck.Result.DAMAGED))));
+                                    _ -> id == NODE_ID ? SurvivorCheck.Result.INTACT : SurvivorCheck.Result.DAMAGED))),
+                    () -> diskWrite);
             exchange.start();
             return exchange;
         }
