@@ -18,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +60,10 @@ final class CsvSource implements RowSource {
     }
 
     CsvSource(Reader input, TableLayout table, InputOptions options, PrintWriter log) throws IOException {
-        Reader reader = options.escape() == null
+        Reader reader = !options.hasEscapeSequences()
                 ? input
-                : new QuoteEscapeReader(input, Objects.requireNonNull(options.separator()), options.escape());
+                : new QuoteEscapeReader(
+                        input, Objects.requireNonNull(options.separator()), Objects.requireNonNull(options.escape()));
         char[] buffer = new char[CsvHeader.SAMPLE_LENGTH];
         String sample = new String(buffer, 0, IOUtils.read(reader, buffer));
         this.table = table;
@@ -146,7 +149,8 @@ final class CsvSource implements RowSource {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
             throw new TransferException(
                     "the record after line " + lastLineNumber + " is not valid CSV (a quote in a quoted field must be"
-                            + " doubled, not escaped with a backslash as by cqlsh's COPY TO; for DSBulk, pass --escape '\\'): "
+                            + " doubled, not escaped with a backslash as by cqlsh's COPY TO; for DSBulk, pass --escape '\\';"
+                            + " text that starts with a quote must be quoted, also in TSV): "
                             + cause.getMessage(),
                     failure);
         } catch (UncheckedIOException failure) {
@@ -180,7 +184,7 @@ final class CsvSource implements RowSource {
         Dialect dialect = currentDialect;
         ValueParser parser = decimalCommas.isDecimalCommaLikely() ? decimalCommaParser : valueParser;
         return new UnparsedRow(record.characterCount(), () -> {
-            if (dialect.isPossiblyFromCqlsh() && !options.hasLiteralBackslashes() && options.escape() == null) {
+            if (dialect.isPossiblyFromCqlsh() && !options.hasLiteralBackslashes() && !options.hasEscapeSequences()) {
                 checkNotEscaped(record);
             }
             return convertRecord(record, dialect, parser);
@@ -190,6 +194,15 @@ final class CsvSource implements RowSource {
     private InputRow convertRecord(CsvRecord record, Dialect dialect, ValueParser parser) {
         var row = new InputRow(record.lineNumber(), table.columns().size());
         List<Field> fields = record.fields();
+        if (header.separator() == '\t'
+                && dialect.isPossiblyFromCqlsh()
+                && options.escape() == null
+                && isPossiblyUnquoted(fields)) {
+            row.reject(
+                    "a field starts with a quote, which either is text or encloses the following tabs and lines."
+                            + " If it is text, enclose that field in quotes and double its own; otherwise pass --format tsv --escape '\"'");
+            return row;
+        }
         int headerSize = header.fields().size();
         boolean hasSurplus = fields.size() > headerSize
                 && !fields.subList(headerSize, fields.size()).stream().allMatch(Field::isBlank);
@@ -208,6 +221,29 @@ final class CsvSource implements RowSource {
             }
         }
         return row;
+    }
+
+    /**
+     * Many programs write tab-separated text without quoting. Returns whether {@code fields} give other complete rows if their quotes
+     * are text, as those of two lines with a ditto mark do.
+     */
+    private boolean isPossiblyUnquoted(List<Field> fields) {
+        if (header.fields().size() > 1
+                && fields.size() <= header.fields().size()
+                && fields.stream().noneMatch(field -> field.text().indexOf('\t') >= 0)) {
+            return false;
+        }
+        String[] lines = fields.stream()
+                .map(Field::text)
+                .collect(Collectors.joining("\t"))
+                .split("[\r\n]", -1);
+        return (lines.length > 1 || fields.size() < requiredFieldCount)
+                && Stream.of(lines[0], lines[lines.length - 1])
+                        .allMatch(line -> line.chars()
+                                                .filter(character -> character == '\t')
+                                                .count()
+                                        + 1
+                                >= requiredFieldCount);
     }
 
     /** Stops the import, because an escaped quote also moves the boundaries of the following records. */

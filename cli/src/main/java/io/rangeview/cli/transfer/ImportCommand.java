@@ -182,7 +182,7 @@ public final class ImportCommand extends TransferCommand {
                 nullText,
                 ignoresExtraColumns,
                 hasLiteralBackslashes,
-                Objects.equals(escape, '"') ? null : escape,
+                escape,
                 apostropheAction,
                 skipsTitles,
                 notation);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the columns of a CSV file without a header, else empty
  * @param nullText a CSV field with this text is null
  * @param hasLiteralBackslashes whether the user has stated that a CSV file has no escape sequences
- * @param escape precedes a quote in a quoted CSV field; null if quotes are doubled. It needs a {@code separator}
+ * @param escape precedes a quote in a quoted CSV field; a quote if the user has stated that quotes are doubled, which null assumes. It needs a {@code separator}
  * @param apostropheAction null to infer it from the quoting
  * @param skipsTitles whether the user has stated that no line above the header is a row
  */
@@ -28,4 +28,8 @@ record InputOptions(
         @Nullable Character escape,
         ApostropheRule.@Nullable Action apostropheAction,
         boolean skipsTitles,
-        Notation notation) {}
+        Notation notation) {
+    boolean hasEscapeSequences() {
+        return escape != null && escape != '"';
+    }
+}

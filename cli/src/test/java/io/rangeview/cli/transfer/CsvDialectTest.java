@@ -136,6 +136,34 @@ class CsvDialectTest {
                 .containsExactly("x\"".repeat(300_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a\t\"\nb\t\"\n",
+                "a\t\"\r\nb\tx\r\nc\t\"\r\n",
+                "a\t\"open\nb\t5\"\n",
+                "\"\tx\n\"\ty\n",
+                "a\t\"\n\"\ty\n",
+                "\"\t\"\n"
+            })
+    void rejectsTabSeparatedLinesThatAreRowsIfTheirQuotesAreText(String lines) throws IOException {
+        List<String> values = readValues("id\tnote\n" + lines + "z\tlast\n");
+
+        assertThat(values).hasSize(2).endsWith("last");
+        assertThat(values.getFirst()).startsWith("line 2: a field starts with a quote");
+    }
+
+    @Test
+    void readsQuotedTabsAndLineBreaksThatHaveOneMeaning() throws IOException {
+        format = FileFormat.TSV;
+
+        assertThat(readValues("id\tnote\na\t\"x\ny\"\nb\t\"x\ty\"\nc\t\"x\ty\nz\"\nd\t5\" nail\n"))
+                .containsExactly("x\ny", "x\ty", "x\ty\nz", "5\" nail");
+        assertThat(readValues("\"id\"\tnote\na\t\"x\ny\tz\"\n")).containsExactly("x\ny\tz");
+        escape = '"';
+        assertThat(readValues("id\tnote\na\t\"x\n\"\"y\tz\"\n")).containsExactly("x\n\"y\tz");
+    }
+
     @Test
     void readsBase64Blobs() throws IOException {
         valueType = DataTypes.BLOB;
@@ -181,7 +209,7 @@ class CsvDialectTest {
         var options = new InputOptions(
                 format,
                 UTF_8,
-                escape == null ? null : ',',
+                escape == null ? null : Character.valueOf(format == FileFormat.TSV ? '\t' : ','),
                 columnNames,
                 null,
                 false,
