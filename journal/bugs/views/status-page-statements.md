@@ -12,4 +12,4 @@ Drift that no job has reported names no table, so from feature version 7 only a 
 
 **Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest`.
 
-**Not changed.** The backup card stays green while the banner reports a stalled archive. After the removal of a location, the hint names the gap, but not the loss of all earlier times.
+The [backup card](../backup/stalled-archive-has-green-card.md) and the [gap of an emptied location](../backup/gap-omits-lost-times.md) have their own entries.

@@ -11,6 +11,7 @@ import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.codec.Json;
 import io.rangeview.server.config.NodeConfiguration;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -132,30 +133,25 @@ class AddressChangeIT {
 
     @Test
     void peerThatRestartsWithoutDnsAcceptsANodeThatItHasVerifiedBefore() throws Exception {
-        List<Integer> nodeNumbers = List.of(1, 2);
-        for (int number : nodeNumbers) {
-            writeConfiguration(number, Map.of("seeds", List.of("db1.test", "db2.test")));
-        }
-        writeHostsFiles(nodeNumbers, 1, 2);
-        initializeCluster(2);
-        startNodes(nodeNumbers);
-        awaitNodeIdsByAddress(1);
+        startTwoNodes();
         stopNodes(List.of(2));
-        writeHostsFiles(nodeNumbers, 1, 3);
+        writeHostsFiles(List.of(1, 2), 1, 3);
         startNodes(List.of(2));
         assertThat(awaitNodeIdsByAddress(1)).containsKey(addressPrefix + 3);
 
         stopNodes(List.of(1));
-        writeHostsFiles(List.of(1), 1, NO_RECORD);
-        launchNode(1);
-        new Poller(new PrintWriter(Writer.nullWriter()))
-                .waitUntil(
-                        "node 1 serves or refuses node 2",
-                        ProcessCluster.TIMEOUT,
-                        () -> Optional.of(readLog(1))
-                                .filter(log -> !log.contains("Serving CQL") && !log.contains("It is a copy")));
+        assertFirstNodeAcceptsItsPeerWithoutDns();
+    }
 
-        assertThat(readLog(1)).as("log of the restarted peer").doesNotContain("It is a copy");
+    @Test
+    @ExpectedFailure(message = "[log of the restarted peer]")
+    void peerThatRestartsWithoutDnsAcceptsANodeThatMovedWhileItWasDown() throws Exception {
+        startTwoNodes();
+        stopNodes(List.of(1, 2));
+        writeHostsFiles(List.of(2), 1, 3);
+        launchNode(2);
+
+        assertFirstNodeAcceptsItsPeerWithoutDns();
     }
 
     @Test
@@ -189,6 +185,30 @@ class AddressChangeIT {
         Files.setAttribute(keyFile, "unix:uid", 1);
         assertThat(launchNode(1).waitFor(ProcessCluster.TIMEOUT)).isTrue();
         assertThat(readLog(1)).contains("the owner root and mode 0440");
+    }
+
+    private void startTwoNodes() throws IOException, InterruptedException {
+        List<Integer> nodeNumbers = List.of(1, 2);
+        for (int number : nodeNumbers) {
+            writeConfiguration(number, Map.of("seeds", List.of("db1.test", "db2.test")));
+        }
+        writeHostsFiles(nodeNumbers, 1, 2);
+        initializeCluster(2);
+        startNodes(nodeNumbers);
+        awaitNodeIdsByAddress(1);
+    }
+
+    private void assertFirstNodeAcceptsItsPeerWithoutDns() throws IOException, InterruptedException {
+        writeHostsFiles(List.of(1), 1, NO_RECORD);
+        launchNode(1);
+        new Poller(new PrintWriter(Writer.nullWriter()))
+                .waitUntil(
+                        "node 1 serves or refuses node 2",
+                        ProcessCluster.TIMEOUT,
+                        () -> Optional.of(readLog(1))
+                                .filter(log -> !log.contains("Serving CQL") && !log.contains("It is a copy")));
+
+        assertThat(readLog(1)).as("log of the restarted peer").doesNotContain("It is a copy");
     }
 
     private void writeConfiguration(int number, Map<String, Object> extraSettings) throws IOException {

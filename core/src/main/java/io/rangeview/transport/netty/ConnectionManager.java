@@ -231,11 +231,11 @@ final class ConnectionManager implements Connection.Listener {
                     connection.getSocket(),
                     "it claims that node " + peer.nodeId() + " has moved to "
                             + peer.listenAddress().getHostString()
-                            + ", but its name " + peer.claimedName() + " resolves to "
+                            + ", but its name " + peer.claimedName() + " last resolved to "
                             + addresses.stream()
                                     .map(InetAddress::getHostAddress)
                                     .toList()
-                            + " here. It is a copy, or the DNS record is not current yet");
+                            + " here. It is a copy, the DNS record is not current yet, or DNS is unavailable");
         }
         return ownsName;
     }

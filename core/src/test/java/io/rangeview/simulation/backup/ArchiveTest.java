@@ -43,6 +43,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.time.Instant;
@@ -280,6 +281,25 @@ class ArchiveTest {
         assertThat(getProgress(cluster).gapStartMicros()).isBetween(beforeGapMicros, gapMicros);
         assertThat(getProgress(cluster).gapEndMicros()).isBetween(gapMicros, afterGapMicros);
         assertRefusal(gapMicros, "the archive does not hold");
+    }
+
+    @Test
+    @ExpectedFailure(message = "[start of the reported gap]")
+    void reportedGapIncludesTheTimesThatAnEmptiedLocationHasLost() {
+        startArchive(cluster);
+        long lostMicros = writeAndMark(20, 1);
+        cluster.runFor(Duration.ofSeconds(30));
+        waitUntilArchived(cluster);
+
+        getFiles(cluster).clear();
+        takeBackup(0);
+        waitUntilArchived(cluster);
+
+        assertThat(runRestore(cluster, lostMicros, "refused").failure()).isNotNull();
+        assertThat(getProgress(cluster).gapEndMicros()).isGreaterThan(lostMicros);
+        assertThat(getProgress(cluster).gapStartMicros())
+                .as("start of the reported gap")
+                .isLessThanOrEqualTo(lostMicros);
     }
 
     @ParameterizedTest
