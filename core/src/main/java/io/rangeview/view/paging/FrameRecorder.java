@@ -5,6 +5,7 @@ import io.rangeview.request.CutKeys;
 import io.rangeview.request.CutPosition;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.StreamEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +32,18 @@ public final class FrameRecorder {
     private record LoggedRow(int baseRange, long logIndex, RowMutation mutation) {}
 
     /** A frame that does not state the log index of each row. */
-    private record Gap(int baseRange, BitSet viewRanges, long fromCursor, long highWaterMark) {}
+    private record Gap(int baseRange, BitSet viewRanges, long fromCursor, long highWaterMark, boolean hasSelectedRows) {
+
+        /**
+         * Returns whether the selected rows at {@code endCursor} are unknown. A frame without such rows only proves that they are unchanged at its
+         * high-water mark, because a catch-up omits the keys that a row had in between.
+         */
+        boolean hidesRows(CutPosition start, long endCursor) {
+            return viewRanges.intersects(start.viewRanges())
+                    && fromCursor < endCursor
+                    && highWaterMark > (hasSelectedRows ? start.cursors().get(baseRange) : endCursor);
+        }
+    }
 
     public FrameRecorder(int viewId, CutKeys keys, MemoryAccount memory) {
         this.viewId = viewId;
@@ -48,20 +60,14 @@ public final class FrameRecorder {
         if (!isRecording || (!endCursors.isEmpty() && frame.fromCursor() >= endCursors.get(baseRange))) {
             return;
         }
+        if (frame.logIndexes().isEmpty()) {
+            addGap(baseRange, viewRanges, frame);
+            return;
+        }
         for (int index = 0; index < frame.mutations().size(); index++) {
             RowMutation mutation = frame.mutations().get(index);
             if (!keys.containsKey(mutation.key())) {
                 continue;
-            }
-            if (frame.logIndexes().isEmpty()) {
-                if (tryReserveBytes(viewRanges.size() / Byte.SIZE)) {
-                    gaps.add(new Gap(
-                            baseRange,
-                            viewRanges,
-                            frame.fromCursor(),
-                            frame.position().highWaterMark()));
-                }
-                return;
             }
             if (!tryReserveBytes(mutation.getByteCount())) {
                 return;
@@ -81,11 +87,8 @@ public final class FrameRecorder {
      * @return the writes that lead from {@code start} to the end cursors, or null if some are unknown
      */
     public synchronized @Nullable WriteSet finishRecording(CutPosition start) {
-        boolean isComplete = isRecording
-                && gaps.stream()
-                        .noneMatch(gap -> gap.viewRanges().intersects(start.viewRanges())
-                                && gap.highWaterMark() > start.cursors().get(gap.baseRange())
-                                && gap.fromCursor() < endCursors.get(gap.baseRange()));
+        boolean isComplete =
+                isRecording && gaps.stream().noneMatch(gap -> gap.hidesRows(start, endCursors.get(gap.baseRange())));
         if (!isComplete) {
             close();
             return null;
@@ -113,6 +116,14 @@ public final class FrameRecorder {
         gaps.clear();
         memory.releaseBytes(byteCount);
         byteCount = 0;
+    }
+
+    private void addGap(int baseRange, BitSet viewRanges, StreamEvent.Frame frame) {
+        boolean hasSelectedRows = frame.mutations().stream().anyMatch(mutation -> keys.containsKey(mutation.key()));
+        if ((hasSelectedRows || frame.kind() != FrameKind.LIVE) && tryReserveBytes(viewRanges.size() / Byte.SIZE)) {
+            gaps.add(new Gap(
+                    baseRange, viewRanges, frame.fromCursor(), frame.position().highWaterMark(), hasSelectedRows));
+        }
     }
 
     private boolean tryReserveBytes(long payloadBytes) {

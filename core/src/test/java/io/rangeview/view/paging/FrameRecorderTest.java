@@ -54,6 +54,19 @@ final class FrameRecorderTest {
         assertThat(finishRecording() != null).isEqualTo(isComplete);
     }
 
+    /** A row can have entered the keys before the cut, and left them after it. The catch-up then has no row for them. */
+    @ParameterizedTest
+    @CsvSource({"10, 20, true", "10, 21, false", "19, 30, false", "20, 30, true"})
+    void failsAfterACatchUpPastTheCutWithoutASelectedRow(long fromCursor, long cursor, boolean isComplete) {
+        List<RowMutation> rows = List.of(RowMutation.createDelete(KEYS.end(), List.of()));
+        recorder.addFrame(
+                0,
+                VIEW_RANGES,
+                new StreamEvent.Frame(1, FrameKind.CATCH_UP, fromCursor, FeedPosition.createExact(cursor, 0), 0, rows));
+
+        assertThat(finishRecording() != null).isEqualTo(isComplete);
+    }
+
     @Test
     void failsAndReleasesItsMemoryAboveItsShare() {
         addLiveFrame(10, 12, KEYS.start(), 6_000, 11, 12);
