@@ -9,6 +9,7 @@ import io.rangeview.transport.rpc.RpcChannel;
 import io.rangeview.transport.rpc.RpcRoute;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class ArrivalSurveyor implements ArrivalSurvey {
     private List<Long> memberIds = List.of();
     private @Nullable Round round;
 
+    /** When a node that no round asks may last have coordinated a write. A removed node does so until it learns of its removal. */
+    private long lastNonMemberMicros;
+
     /** Of the last round. The cached bounds hold while no node's least offset has changed. */
     private long lastOffsetSumMicros;
 
@@ -77,6 +81,8 @@ final class ArrivalSurveyor implements ArrivalSurvey {
         this.transport = transport;
         this.channel = channel;
         this.log = new ArrivalLog(clock.getMonotonicMicros());
+        this.lastNonMemberMicros = clock.getMonotonicMicros();
+        transport.addPeerListener((nodeId, _) -> recordNonMembers(List.of(nodeId)));
     }
 
     @Override
@@ -97,7 +103,9 @@ final class ArrivalSurveyor implements ArrivalSurvey {
     }
 
     void updateMembers(ClusterMetadata metadata) {
+        List<Long> previousIds = memberIds;
         memberIds = metadata.members().stream().map(Member::getId).sorted().toList();
+        recordNonMembers(previousIds);
     }
 
     /** Call this before the cluster time gets a new offset. */
@@ -117,15 +125,22 @@ final class ArrivalSurveyor implements ArrivalSurvey {
         long offsetMicros = replacedOffsets.stream()
                 .mapToLong(ReplacedOffset::offsetMicros)
                 .reduce(clock.getOffsetMicros(), Math::min);
+        recordNonMembers(transport.getReachablePeers());
         long nowMicros = clock.getMonotonicMicros();
         return new ClockQuery.Arrivals(
                 nowMicros + offsetMicros,
                 writerIds.stream()
                         .map(writerId -> log.computeClientMicros(writerId, nowMicros))
                         .toList(),
-                log.computeRetentionMicros(nowMicros),
+                Math.min(log.computeRetentionMicros(nowMicros), nowMicros - lastNonMemberMicros),
                 hashMembers(),
                 offsetMicros);
+    }
+
+    private void recordNonMembers(List<Long> nodeIds) {
+        if (nodeIds.stream().anyMatch(nodeId -> Collections.binarySearch(memberIds, nodeId) < 0)) {
+            lastNonMemberMicros = clock.getMonotonicMicros();
+        }
     }
 
     private void startRound() {

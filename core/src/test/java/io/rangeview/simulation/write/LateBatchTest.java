@@ -2,12 +2,14 @@ package io.rangeview.simulation.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ScriptedCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
@@ -63,6 +65,20 @@ final class LateBatchTest {
         cluster.getMachine(1).getProcess().pause();
 
         assertRefused(sendBatch(timestampMicros));
+    }
+
+    @Test
+    void isRefusedIfTheCoordinatorOfItsOvertakeHasBeenRemoved() {
+        Machine coordinator = cluster.addMachine();
+        cluster.runFor(Duration.ofSeconds(20));
+        WriteTimestamp timestamp = createTimestamp(readClockMicros() + 1_000_000);
+        cluster.callNode(3, node -> node.getDatabase().write(createWrite(0, timestamp, INSERTION)));
+        deleteSecondRow();
+        var removal = new MetadataCommand.RemoveNode(coordinator.getDisk().getNodeId());
+        cluster.callNode(0, node -> node.getMetadataService().submit(removal));
+        cluster.waitUntil("the node is removed", Duration.ofSeconds(3), coordinator::isRetired);
+
+        assertRefused(sendBatch(timestamp.micros() - 1));
     }
 
     @Test
