@@ -50,6 +50,9 @@ final class FakeDatabase {
     /** Applies to the node views that are created later. */
     volatile long memoryRootBytes = Runtime.getRuntime().maxMemory() / 9 * 5;
 
+    /** The accounts of the server that has started last. */
+    volatile MemoryAccounts latestMemoryAccounts;
+
     volatile boolean defersConnections;
     volatile boolean shouldShedClients;
     volatile boolean isMetadataGroupDown;
@@ -74,7 +77,9 @@ final class FakeDatabase {
     }
 
     Database createNodeView(long nodeId) {
-        return new NodeView(nodeId);
+        var view = new NodeView(nodeId);
+        latestMemoryAccounts = view.getMemoryAccounts();
+        return view;
     }
 
     private synchronized void addListener(Consumer<ClusterMetadata> listener) {

@@ -18,6 +18,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.memory.MemoryUse;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.request.ReadResult;
 import io.rangeview.runtime.netty.SocketProvider;
@@ -116,6 +118,9 @@ final class SlowClientTest {
     @Test
     void unreadResultOfTheMaximumSizeFailsNoSmallUnpagedRead() throws IOException {
         leaveMaximumResultUnread();
+        // A larger unread result would overdraw that account, and so fail the read below.
+        MemoryAccount largeResults = cluster.database.latestMemoryAccounts.getAccount(MemoryUse.LARGE_RESULTS);
+        TestCluster.waitUntil("LARGE_RESULTS has no unsent bytes", () -> largeResults.getUsedBytes() == 0);
         setRowBytes(MAX_RESPONSE_BYTES / 10);
 
         assertThat(connectClient(4).exchangeMessage(SELECT))

@@ -42,6 +42,7 @@ final class RestartBesideDeathTest {
         cluster.runFor(Duration.ofSeconds(30));
         cluster.writeRows(survivor, 2, 2, 10);
         dead.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(30));
         restarted.start();
         assertThat(tryWrite()).isFalse();
 
@@ -76,6 +77,16 @@ final class RestartBesideDeathTest {
         restarted.start();
         cluster.runFor(Duration.ofSeconds(10));
         restarted.getProcess().kill();
+        restarted.start();
+
+        assertThat(tryWrite()).isFalse();
+    }
+
+    @Test
+    void waitsAfterARestartLongAfterBothDeaths() {
+        dead.getProcess().kill();
+        restarted.getProcess().kill();
+        cluster.runFor(Duration.ofMinutes(11));
         restarted.start();
 
         assertThat(tryWrite()).isFalse();

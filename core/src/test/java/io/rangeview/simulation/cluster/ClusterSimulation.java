@@ -38,7 +38,7 @@ final class ClusterSimulation {
      * Divided chunks can copy fewer entries per second than the transaction workload writes. A recovery that takes longer than
      * this therefore continues with the production chunk sizes, under the full load.
      */
-    private static final Duration DIVIDED_CHUNK_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration DIVIDED_CHUNK_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     /** The row checker follows at most 64 concurrent reads. */

@@ -376,8 +376,8 @@ final class TransactionClients {
                 failure -> isStalePlan(failure, table.id(), schema.version()));
     }
 
-    /** Starts again up to {@code restartCount} times if the second request meets locked rows. */
-    private static CompletableFuture<List<ReadResult>> readInOneSnapshot(
+    /** Starts again up to {@code restartCount} times if the second request meets locked rows while a member is stopped. */
+    private CompletableFuture<List<ReadResult>> readInOneSnapshot(
             Database database, List<ReadRequest> requests, List<KeyRange> snapshotKeys, int restartCount) {
         return database.read(requests.getFirst()
                         .withSnapshots(SnapshotRetention.ALWAYS, List.of())
@@ -388,8 +388,16 @@ final class TransactionClients {
                         .thenApply(last -> List.of(first, last))
                         .exceptionallyCompose(failure -> restartCount > 0
                                         && String.valueOf(failure.getMessage()).contains("has locked rows")
+                                        && hasStoppedMember()
                                 ? readInOneSnapshot(database, requests, snapshotKeys, restartCount - 1)
                                 : CompletableFuture.failedFuture(failure)));
+    }
+
+    private boolean hasStoppedMember() {
+        return cluster.getLatestMetadata().members().stream()
+                .anyMatch(member -> cluster.getMachines().stream()
+                        .noneMatch(machine ->
+                                machine.isRunning() && machine.getDisk().getNodeId() == member.getId()));
     }
 
     private void readView(Machine machine, Schema schema) {

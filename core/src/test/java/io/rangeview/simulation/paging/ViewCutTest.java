@@ -181,7 +181,12 @@ final class ViewCutTest {
                 .stop();
         cluster.runFor(Duration.ofSeconds(1));
 
+        // CutPager opens a serial cut if an ordinary one has no proof. It must not wait for the clock margin instead.
+        long startNanos = cluster.getSimulator().getNowNanos();
         boolean isProvenEarly = cluster.waitFor(openCut(true).hasAllKeysOf(retained));
+        assertThat(Duration.ofNanos(cluster.getSimulator().getNowNanos() - startNanos))
+                .as("simulated duration of the proof")
+                .isLessThan(Duration.ofMillis(100));
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.waitFor(openCut().hasAllKeysOf(retained))).isTrue();

@@ -127,8 +127,14 @@ final class ConcurrentBatchTest {
 
     @Test
     void delayedBatchThatWouldLoseToAnotherClientIsAppliedNowhere() {
-        sendDelayedBatch();
+        Throwable failure = sendDelayedBatch();
 
+        if (failure != null) {
+            assertThat(failure.getCause())
+                    .isInstanceOfSatisfying(
+                            RequestException.class,
+                            refusal -> assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.INVALID));
+        }
         assertThat(cluster.countRows(0, Shipments.TABLE)).isZero();
     }
 

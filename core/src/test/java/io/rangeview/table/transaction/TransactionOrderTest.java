@@ -18,6 +18,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.transaction.TransactionRequest.Prepare;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,7 @@ final class TransactionOrderTest {
     private static final int SEED_COUNT = Integer.getInteger("transactions.count", 1500);
 
     private final ScriptedRanges ranges = new ScriptedRanges();
+    private int refusedBatchCount;
 
     /** @param columnsByRange the written columns of each partition */
     private record Batch(String value, WriteTimestamp timestamp, Map<Integer, List<Integer>> columnsByRange) {}
@@ -164,14 +166,24 @@ final class TransactionOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 2", "5, 1", "4, 2", "5, 5"})
-    void anyInterleavingEndsAsASerialOrderThatKeepsEachClientsOrder(int batchCount, int clientCount) {
+    @CsvSource({"3, 2, 6", "5, 1, 0", "4, 2, 12", "5, 5, 0"})
+    void anyInterleavingEndsAsASerialOrderThatKeepsEachClientsOrder(
+            int batchCount, int clientCount, int maxRefusedPercent) {
         List<Integer> failedSeeds = IntStream.range(0, SEED_COUNT)
                 .filter(seed -> !isInterleavingSerial(new Random(seed), batchCount, clientCount, 0))
                 .boxed()
                 .toList();
 
         assertThat(failedSeeds).isEmpty();
+        assertRefusalsAreAtMost(maxRefusedPercent, batchCount);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refused batches]")
+    void noInterleavingRefusesABatch() {
+        assertThat(IntStream.range(0, 100)).allMatch(seed -> isInterleavingSerial(new Random(seed), 4, 2, 0));
+
+        assertThat(refusedBatchCount).as("refused batches").isZero();
     }
 
     @ParameterizedTest
@@ -212,6 +224,7 @@ final class TransactionOrderTest {
     void anyInterleavingIsSerialWithSkewedCoordinators() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(seed -> !isInterleavingSerial(new Random(seed), 5, 2, 20_000)))
                 .isEmpty();
+        assertRefusalsAreAtMost(20, 5);
     }
 
     @ParameterizedTest
@@ -251,7 +264,13 @@ final class TransactionOrderTest {
         assertThat(readDepots()).containsExactly("overtaken", "overtaken");
     }
 
-    private static boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
+    private void assertRefusalsAreAtMost(int maxPercent, int batchCountPerSeed) {
+        assertThat(refusedBatchCount)
+                .as("refused batches")
+                .isLessThanOrEqualTo(SEED_COUNT * batchCountPerSeed * maxPercent / 100);
+    }
+
+    private boolean isInterleavingSerial(Random random, int batchCount, int clientCount, long maxOffsetMicros) {
         ScriptedRanges cluster = new ScriptedRanges();
         List<Batch> batches = new ArrayList<>();
         List<CompletableFuture<ConditionalBatchResult>> results = new ArrayList<>();
@@ -272,6 +291,7 @@ final class TransactionOrderTest {
         for (int index = 0; index < batchCount; index++) {
             if (mayBeRefused(batches.get(index), batches) && results.get(index).isCompletedExceptionally()) {
                 assertRefused(results.get(index));
+                refusedBatchCount++;
             } else {
                 assertThat(results.get(index)).isCompleted();
                 appliedBatches.add(batches.get(index));
