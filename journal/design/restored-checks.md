@@ -5,7 +5,7 @@ A model that had written none of these changes read each one. It restored the ch
 
 ## The simulation
 
-240 runs with these checks passed, at least 150 of them with `transactions` or `archive`.
+240 runs with these checks passed, at least 150 of them with `transactions` or `archive`. The chunk divisor then still ended after 5 s.
 
 | Check | Verdict |
 | --- | --- |
@@ -17,8 +17,9 @@ A model that had written none of these changes read each one. It restored the ch
 
 With only the load restored, 4 of about 30 `archive` seeds never recovered: `operations` 9100015, `dead_node` 9100016, `membership` 9100020 and `view_lag` 9100031. In the first, each snapshot of a range took longer than
 the one before: 11, 17, 38 and 85 s. The simulation had divided the chunk size by 1,848, so a copy carried fewer entries a second than the clients wrote. That is the [known limit](../bugs/membership/endless-snapshots.md)
-of a replica whose link is slower than the writes, and the divisor is an injected fault that never ended. It now ends if the recovery has not finished 5 s after its start, and the load and the timeout of three minutes stay.
-All four seeds then recovered, within 2 to 39 s. The divisor ended in 11 of the 240 runs. No check requires a recovery with divided chunks in those runs any more.
+of a replica whose link is slower than the writes, and the divisor is an injected fault that never ended. It now ends if the recovery has not finished 60 s after its start, and the load and the timeout of three minutes stay.
+The four seeds pass, and the divisor ends only in `dead_node` and `view_lag`. No check requires a recovery with divided chunks in such a run. A first version ended it after 5 s, in 11 of the 240 runs.
+The six seeds of `ClusterSimulationTest` with these workloads also pass if it never ends.
 
 ## `chaos`
 
@@ -65,7 +66,20 @@ These stay as they are, and are narrower than before. None was run for this revi
 | `SpeculativeBatchTest` | **It was weaker.** a9436019 delayed the speculative execution by 60 ms. Without that delay it replaces the later batch, so that case is back as an expected failure |
 | `ChangeStreamTest` | **As strict about wrong answers.** An expected failure required all deletes of a table that is released early. Its successor accepts their loss, but requires that the cursor expires |
 | `CutSelectorTest` | **Stricter about the rows:** no later transaction is selected. It accepts a new refusal, which `StalledBatchRestoreTest.restoresTimeOfWriteThatWaitsForLaterBatchBesideStalledPart` now shows as an expected failure |
-| `SlowClientTest` | **Weaker in one case, which cannot be restored.** Its unread result fell from 63 to 35 MiB with the largest that the node sends. The test of a small read beside it now also passes if unsent bytes count in `LARGE_RESULTS` again, because they no longer overdraw that account. It needs 63 MiB again once `LoneRequestMemoryTest` passes. The test of the eviction still fails without its guard |
+| `SlowClientTest` | **It was weaker in one case.** Its unread result fell from 63 to 35 MiB with the largest that the node sends, which no longer overdraws `LARGE_RESULTS`. The test of a small read beside it now requires that account to be empty, and fails if unsent bytes count there. It needs 63 MiB again once `LoneRequestMemoryTest` passes. The test of the eviction still fails without its guard |
 | `keepsIndexesExact` | **As strict.** The first seed keeps all its checks. Only the requirement that it creates an index moved to a second seed |
 | `DriftDetectorTest` | **Stricter.** Five voters need two matches instead of one |
 | `ResumedRestoreTest` | **Unchanged** since it was added |
+| The simulation's read without a key list | **It was weaker, and is tightened.** It restarts twice after "has locked rows", as `PageAttempt` of 0.4.0 does, so it hides no refusal that a client would see. It now does so only while a member is stopped, as in both seeds that needed it |
+| `ViewCutTest`: a proof soon after a lost snapshot | **It was weaker, and is tightened.** It takes a serial cut, as `CutPager` does before a refusal; `CutPagingTest` requires that step. An ordinary cut still has no such proof. The serial one could have waited for the clock margin, and now has 100 ms |
+| `TransactionOrderTest` | **Weaker, and cannot be restored.** 0.4.0 refused no batch of the random interleavings. With two clients, 5 to 17% are now [`Invalid`](late-writes.md). The test now bounds those shares, and `noInterleavingRefusesABatch` is an expected failure. Three scripted tests now require a refusal inside the race. One of them had expected the batch to replace its client's later write |
+| `ConcurrentBatchTest` | **It was weaker, and is tightened.** The delayed batch could end with any failure, and now only with `Invalid`. Its success, which 0.4.0 required, is an expected failure |
+| `RestartBesideDeathTest` | **Weaker about availability, which is the [cost of a fix](../bugs/membership/disk-proof-accepts-old-disk.md).** Two tests now require a wait where they required a write. A pause of 30 s and the restart after 11 minutes are **restored**. The 5 s added before one restart stay: without them, the write that the copy must lack is refused |
+| `ProofFileTest` | **Deleted** with the class that it tested |
+| `OvertakenWriteTest` | **As strict.** Two tests required that a conditional write is applied after its client's later write. They now require `Invalid` and the later write's rows |
+| `RequestTrackerTest` | **As strict.** A first batch of gocql has an exact issue time in place of 0. No existing test's `Invalid` became a timeout |
+| `BusyViewExportIT` | **Stricter.** It keeps the scan of the view, and compares the export from the base table with it |
+| `ConnectorIT` | **As strict.** The crash test keeps its exactly-once settings and assertions. The consumer no longer creates topics |
+| `StalledBatchRestoreTest` | **As strict.** A dropped column has its real time, as in `ALTER TABLE`. The tests of 0.4.0 also pass with their time of 0 |
+| `ArchiveCheck` | **Stricter.** It also restores times at which a view is absent, and accepts a missing view only within 50 ms of its recorded drop and creation |
+| `StoredDataFixtureTest`; `PeerCopyTest` | **As strict; stricter.** The first only shares a loop with a new test. For the second, see above |

@@ -9,7 +9,7 @@ and refuses a later request for a row that was still locked. The query layer sta
 
 **Wrong guess.** The first report placed the read before any fault, and took it for one with a key list.
 
-**Change.** The simulated client restarts a read without a key list as the query layer does, and the seed then has no failed request. A read with a key list still gets one attempt. The server is unchanged.
+**Change.** While a member is stopped, the simulated client restarts a read without a key list as the query layer does, and the seed then has no failed request. A read with a key list still gets one attempt. The server is unchanged.
 
 **Why it is open.** Without the list, a longer wait would also delay the reads of rows that no batch has locked. It ends with `upgrade --finalize`.
 
