@@ -2,10 +2,9 @@ package io.rangeview.table.order;
 
 import io.rangeview.table.changelog.LogPosition;
 import io.rangeview.table.changelog.RecentWrite;
-import io.rangeview.table.changelog.RowAccess;
 import io.rangeview.table.recent.EvictedPositions;
+import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Finds the last {@linkplain RecentWrite#isForeignTo foreign} write that a write follows in its partition. No log orders a late
@@ -15,35 +14,40 @@ import org.agrona.collections.Long2LongHashMap;
 final class ForeignWrites {
     private final RecentWrite incoming;
     private final List<RecentWrite> predecessors;
+    private final int appliedCount;
     private final EvictedPositions evicted;
 
-    /** What the write, and the earlier ones that it must follow, change. */
-    private final Long2LongHashMap writtenMasksByRow = new Long2LongHashMap(0);
-
-    /** @param predecessors the writes that may take effect before {@code incoming}, roughly in their order */
-    ForeignWrites(RecentWrite incoming, List<RecentWrite> predecessors, EvictedPositions evicted) {
+    /** @param predecessors the writes that may take effect before {@code incoming}: {@code appliedCount} in log order, and then intents */
+    ForeignWrites(RecentWrite incoming, List<RecentWrite> predecessors, int appliedCount, EvictedPositions evicted) {
         this.incoming = incoming;
         this.predecessors = predecessors;
+        this.appliedCount = appliedCount;
         this.evicted = evicted;
     }
 
     /** Returns the {@linkplain LogPosition#decisionMicros decision time} of the last foreign write to the cells of the write, or of the earlier writes that it must follow; or 0. */
     long findForeignMicros() {
         long micros = Math.max(evicted.getForeignMicros(incoming), evicted.getConditionMicros(incoming));
-        addRows(incoming);
-        boolean hasGrown;
-        do {
-            hasGrown = false;
-            for (RecentWrite other : predecessors.reversed()) {
-                if (other.isForeignTo(incoming)) {
-                    micros = usesCell(other) ? Math.max(micros, other.getDecisionMicros()) : micros;
-                } else if (other.timestampMicros() <= incoming.timestampMicros() && sharesRow(other)) {
-                    LogPosition position = other.position();
-                    micros = position == null ? micros : Math.max(micros, position.foreignMicros());
-                    hasGrown |= addRows(other);
-                }
+        WrittenCells allCells = new WrittenCells();
+        BitSet ownIndexes = selectOwnPredecessors(allCells);
+        // A conditional write is never backdated, so it precedes no write that was applied before it.
+        WrittenCells laterCells = new WrittenCells();
+        laterCells.addWrite(incoming);
+        ownIndexes.stream()
+                .filter(index -> index >= appliedCount)
+                .forEach(index -> laterCells.addWrite(predecessors.get(index)));
+        for (int index = predecessors.size() - 1; index >= 0; index--) {
+            RecentWrite other = predecessors.get(index);
+            if (ownIndexes.get(index)) {
+                LogPosition position = other.position();
+                micros = position == null ? micros : Math.max(micros, position.foreignMicros());
+                laterCells.addWrite(other);
+            } else if (other.isForeignTo(incoming)
+                    && other.getDecisionMicros() > micros
+                    && (other.hasFlag(LogPosition.IS_CONDITIONAL) ? laterCells : allCells).isUsedBy(other)) {
+                micros = other.getDecisionMicros();
             }
-        } while (hasGrown);
+        }
         return micros;
     }
 
@@ -56,30 +60,24 @@ final class ForeignWrites {
         return micros;
     }
 
-    /** Returns whether that has added a cell. */
-    private boolean addRows(RecentWrite write) {
-        boolean hasGrown = false;
-        for (RowAccess row : write.rows()) {
-            long oldMask = writtenMasksByRow.get(row.rowHash());
-            if ((row.writtenMask() & ~oldMask) != 0) {
-                writtenMasksByRow.put(row.rowHash(), oldMask | row.writtenMask());
-                hasGrown = true;
+    /** Returns the indexes of its client's earlier writes that the write must follow. Adds their cells and its own to {@code cells}. */
+    private BitSet selectOwnPredecessors(WrittenCells cells) {
+        BitSet indexes = new BitSet();
+        cells.addWrite(incoming);
+        boolean hasGrown;
+        do {
+            hasGrown = false;
+            for (int index = predecessors.size() - 1; index >= 0; index--) {
+                RecentWrite other = predecessors.get(index);
+                if (!indexes.get(index)
+                        && !other.isForeignTo(incoming)
+                        && other.timestampMicros() <= incoming.timestampMicros()
+                        && cells.sharesRowWith(other)) {
+                    indexes.set(index);
+                    hasGrown |= cells.addWrite(other);
+                }
             }
-        }
-        return hasGrown;
-    }
-
-    private boolean sharesRow(RecentWrite write) {
-        return write.rows().stream().anyMatch(row -> getWrittenMask(row) != 0);
-    }
-
-    private boolean usesCell(RecentWrite write) {
-        return write.rows().stream().anyMatch(row -> (getWrittenMask(row) & row.getUsedMask()) != 0);
-    }
-
-    private long getWrittenMask(RowAccess row) {
-        return row.rowHash() == RowAccess.ANY_ROW
-                ? -1
-                : writtenMasksByRow.get(row.rowHash()) | writtenMasksByRow.get(RowAccess.ANY_ROW);
+        } while (hasGrown);
+        return indexes;
     }
 }

@@ -68,6 +68,7 @@ public final class PartVoter {
         flags = checkFlags;
         long foreignMicros = requireNonNull(incoming.position()).foreignMicros();
         state.getRecentWrites().listWrites(incoming.partitionHash()).forEach(write -> addPredecessor(write, true));
+        int appliedCount = predecessors.size();
         PartitionQueue queue = requireNonNull(state.getIntents().findQueue(part.partition()));
         long conditionMicros = 0;
         for (Intent intent : queue.listPrecedingIntents(part)) {
@@ -89,7 +90,7 @@ public final class PartVoter {
                     | (timestamp.identifiesWrite() ? OrderVote.IS_LATE | OrderVote.MAY_BE_DUPLICATE : 0);
         }
         flags |= incoming.isOverwrittenBy(overwritingRows) ? OrderVote.IS_OVERWRITTEN : 0;
-        ForeignWrites foreignWrites = new ForeignWrites(incoming, predecessors, evicted.getPositions());
+        ForeignWrites foreignWrites = new ForeignWrites(incoming, predecessors, appliedCount, evicted.getPositions());
         return new OrderVote(
                 flags,
                 Math.max(foreignMicros, foreignWrites.findForeignMicros()),
@@ -113,7 +114,8 @@ public final class PartVoter {
                         foreignMicros,
                         position.flags(),
                         null,
-                        position.deletedKeys()));
+                        position.deletedKeys(),
+                        position.elementHashes()));
     }
 
     private void addPredecessor(RecentWrite other, boolean isCommitted) {

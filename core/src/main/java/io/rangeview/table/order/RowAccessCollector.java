@@ -6,7 +6,6 @@ import static io.rangeview.table.changelog.RowAccess.ANY_ROW;
 import static io.rangeview.table.changelog.RowAccess.CREATION_BIT;
 import static io.rangeview.table.changelog.RowAccess.OTHER_COLUMNS_BIT;
 import static io.rangeview.table.changelog.RowAccess.REMOVAL_BIT;
-import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.Condition;
@@ -241,12 +240,9 @@ final class RowAccessCollector {
         if (type == null) {
             return ANY_ELEMENT;
         }
-        boolean hasValues = type.kind() == CollectionType.Kind.MAP && update.kind() == ElementUpdate.Kind.ADD;
-        CollectionType valueType = hasValues ? type : CollectionType.ofSet(type.getKeyType());
-        List<byte[]> elements = valueType.decodeElements(requireNonNull(update.value()));
         long elementMask = 0;
-        for (int index = 0; index < elements.size(); index += hasValues ? 2 : 1) {
-            elementMask |= getElementBit(elements.get(index));
+        for (byte[] key : ElementHashes.listKeys(type, update)) {
+            elementMask |= getElementBit(key);
         }
         return elementMask;
     }

@@ -3,6 +3,7 @@ package io.rangeview.table.transaction;
 import static io.rangeview.table.apply.TestRange.DEPOT;
 import static io.rangeview.table.apply.TestRange.NOTE;
 import static io.rangeview.table.apply.TestRange.update;
+import static io.rangeview.table.transaction.ScriptedRanges.TAGS;
 import static io.rangeview.table.transaction.TestWrites.STOP;
 import static io.rangeview.table.transaction.TestWrites.createWrite;
 import static io.rangeview.table.transaction.TestWrites.isInRange;
@@ -14,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.Attempt;
 import io.rangeview.request.Condition;
+import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
@@ -122,6 +124,50 @@ final class LateWriteTest {
 
         assertThat(runBatch(setDepot(0, late, "late"), setDepot(1, late, "late")))
                 .isEqualTo(Answer.INVALID);
+    }
+
+    /** The 200 keys cover all bits of an element mask. The client has deleted the row before, which changes all its elements. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateBatchSucceedsAfterConditionalBatchesOfItsClientOnOtherElements(boolean deletesRowFirst) {
+        ranges.addMapColumn();
+        if (deletesRowFirst) {
+            ranges.write(createWrite(
+                    0, issueTimestamp(CLIENT), new RowOperation.DeleteRow(List.of(Values.encodeInt(STOP)))));
+        }
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        for (int key = TAGS + 1; key <= TAGS + 200; key++) {
+            runConditionalBatch(TestWrites.createTagUpdate(STOP, key, "conditional"));
+        }
+
+        assertThat(runEditBatch(late, TestWrites.createTagUpdate(STOP, TAGS, "late")))
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(List.of(ranges.readValue(0, STOP, TAGS), ranges.readValue(0, STOP, TAGS + 1)))
+                .containsExactly("late", "conditional");
+    }
+
+    @Test
+    void lateBatchIsRefusedAfterAnotherClientHasSetItsElement() {
+        ranges.addMapColumn();
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        runEditBatch(issueTimestamp(OTHER_CLIENT), TestWrites.createTagUpdate(STOP, TAGS, "other"));
+
+        assertThat(runEditBatch(late, TestWrites.createTagUpdate(STOP, TAGS, "late")))
+                .isEqualTo(Answer.INVALID);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the late batch]")
+    void lateBatchSucceedsAfterAConditionalBatchOfItsClientOnTheSameList() {
+        ranges.addListColumn();
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        runConditionalBatch(TestWrites.createAppend(STOP, "b"));
+
+        assertThat(runEditBatch(late, TestWrites.createAppend(STOP, "a")))
+                .as("answer to the late batch")
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(ranges.readValue(0, STOP, ScriptedRanges.WAYPOINTS)).isEqualTo("ab");
     }
 
     @Test
@@ -789,6 +835,25 @@ final class LateWriteTest {
 
     private static PartitionWrite setNote(int range, WriteTimestamp timestamp, String note) {
         return createWrite(range, timestamp, update(STOP, NOTE, note));
+    }
+
+    /** Its condition is on a partition that no other write uses. */
+    private void runConditionalBatch(RowOperation edit) {
+        WriteTimestamp timestamp = issueTimestamp(CLIENT);
+        var result = ranges.startTransaction(
+                createCollectionWrite(timestamp, edit).withConditions(new Conditions(List.of(), List.of())),
+                requireDepot(setNote(2, timestamp, "conditional"), null));
+        ranges.deliverAll();
+        assertThat(result).isCompletedWithValue(ConditionalBatchResult.APPLIED);
+    }
+
+    private Answer runEditBatch(WriteTimestamp timestamp, RowOperation edit) {
+        return runBatch(createCollectionWrite(timestamp, edit), setDepot(1, timestamp, "batch"));
+    }
+
+    private static PartitionWrite createCollectionWrite(WriteTimestamp timestamp, RowOperation edit) {
+        return new PartitionWrite(
+                TestRange.TABLE_ID, 2, ScriptedRanges.getPartitionKey(0), List.of(edit), timestamp, false);
     }
 
     private Answer runBatch(PartitionWrite... parts) {

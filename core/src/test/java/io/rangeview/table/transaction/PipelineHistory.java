@@ -59,6 +59,8 @@ final class PipelineHistory {
         STOCK_DRIVER,
         /** Writes append to a list instead of setting the second column. */
         LISTS,
+        /** The two cells of a row are elements of one map. */
+        MAPS,
         /** Other clients read single partitions. */
         READS,
         /** The nodes' clocks agree, and the clients' are a second ahead, so that only the arrivals bound a write's issue. */
@@ -76,6 +78,7 @@ final class PipelineHistory {
     private final Set<Feature> features;
     private final int usedRangeCount;
     private final int stopCount;
+    private final int firstColumn;
     private final int secondColumn;
     private int step;
 
@@ -86,7 +89,12 @@ final class PipelineHistory {
         this.stopCount = has(Feature.SPARSE) ? 1 : 1 + random.nextInt(2);
         ranges.featureVersion = featureVersion;
         ranges.checksRecovery = seed % 50 == 0;
-        this.secondColumn = has(Feature.LISTS) ? ScriptedRanges.WAYPOINTS : NOTE;
+        this.firstColumn = has(Feature.MAPS) ? ScriptedRanges.TAGS : DEPOT;
+        this.secondColumn =
+                has(Feature.MAPS) ? ScriptedRanges.TAGS + 1 : has(Feature.LISTS) ? ScriptedRanges.WAYPOINTS : NOTE;
+        if (has(Feature.MAPS)) {
+            ranges.addMapColumn();
+        }
         if (has(Feature.LISTS)) {
             ranges.addListColumn();
         }
@@ -177,7 +185,7 @@ final class PipelineHistory {
         }
         Operation read = new Operation(-1 - reads.size(), null, List.of(), step);
         for (int stop = 1; stop <= stopCount; stop++) {
-            for (int column : List.of(DEPOT, secondColumn)) {
+            for (int column : List.of(firstColumn, secondColumn)) {
                 read.readValues.put(new CellId(partition, stop, column), ranges.readValue(partition, stop, column));
             }
         }
@@ -198,8 +206,8 @@ final class PipelineHistory {
                 .filter(cell -> !isDelete && cell.column() == ScriptedRanges.WAYPOINTS)
                 .toList();
         if (hasCondition) {
-            operation.testedCell = new CellId(operation.cells.getFirst().partition(), TestWrites.STOP, DEPOT);
-            operation.expectedValue = ranges.readValue(operation.testedCell.partition(), TestWrites.STOP, DEPOT);
+            operation.testedCell = new CellId(operation.cells.getFirst().partition(), TestWrites.STOP, firstColumn);
+            operation.expectedValue = ranges.readValue(operation.testedCell.partition(), TestWrites.STOP, firstColumn);
         }
         if (isOrdered) {
             operation.ordersPartitions = true;
@@ -238,7 +246,7 @@ final class PipelineHistory {
                 int columnMask = isDelete ? 3 : has(Feature.SPARSE) ? 1 + random.nextInt(2) : 1 + random.nextInt(3);
                 for (int bit = 0; bit < 2 && (stopMask >> (stop - 1) & 1) != 0; bit++) {
                     if ((columnMask >> bit & 1) != 0) {
-                        cells.add(new CellId(partition, stop, bit == 0 ? DEPOT : secondColumn));
+                        cells.add(new CellId(partition, stop, bit == 0 ? firstColumn : secondColumn));
                     }
                 }
             }
@@ -261,23 +269,25 @@ final class PipelineHistory {
                 operation.cells.stream().map(CellId::partition).distinct().toList()) {
             RowOperation[] rows = operation.cells.stream()
                     .filter(cell ->
-                            cell.partition() == partition && (operation.value != null || cell.column() == DEPOT))
+                            cell.partition() == partition && (operation.value != null || cell.column() == firstColumn))
                     .map(cell -> operation.value == null
                             ? new RowOperation.DeleteRow(List.of(Values.encodeInt(cell.row())))
                             : operation.appendedCells.contains(cell)
                                     ? TestWrites.createAppend(cell.row(), operation.value)
-                                    : update(cell.row(), cell.column(), operation.value))
+                                    : has(Feature.MAPS)
+                                            ? TestWrites.createTagUpdate(cell.row(), cell.column(), operation.value)
+                                            : update(cell.row(), cell.column(), operation.value))
                     .toArray(RowOperation[]::new);
             PartitionWrite part = new PartitionWrite(
                     TestRange.TABLE_ID,
-                    has(Feature.LISTS) ? 2 : 1,
+                    has(Feature.LISTS) || has(Feature.MAPS) ? 2 : 1,
                     ScriptedRanges.getPartitionKey(partition),
                     List.of(rows),
                     request.timestamp().withIssueTime(issueTime),
                     false);
             parts.add(
                     operation.testedCell != null && parts.isEmpty()
-                            ? TestWrites.requireDepot(part, operation.expectedValue)
+                            ? TestWrites.requireValue(part, firstColumn, operation.expectedValue)
                             : part);
         }
         CompletableFuture<Boolean> result = parts.size() > 1

@@ -42,15 +42,27 @@ final class TestWrites {
         return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), false, List.of(), List.of(update), 0);
     }
 
+    /** @param key at least {@link ScriptedRanges#TAGS} */
+    static RowOperation createTagUpdate(int stop, int key, String value) {
+        ElementUpdate update = new ElementUpdate(
+                ScriptedRanges.TAGS, ElementUpdate.Kind.SET, Values.encodeInt(key), Values.encodeText(value));
+        return new RowOperation.Upsert(List.of(Values.encodeInt(stop)), false, List.of(), List.of(update), 0);
+    }
+
     /** @param expectedDepot null for none */
     static PartitionWrite requireDepot(PartitionWrite write, String expectedDepot) {
+        return requireValue(write, DEPOT, expectedDepot);
+    }
+
+    /** For {@link ScriptedRanges#TAGS}, it tests the element with that key. */
+    static PartitionWrite requireValue(PartitionWrite write, int columnId, String expectedValue) {
         Condition condition = new Condition.ColumnMatches(
                 List.of(Values.encodeInt(STOP)),
-                DEPOT,
-                null,
+                columnId,
+                columnId == ScriptedRanges.TAGS ? Values.encodeInt(columnId) : null,
                 Operator.EQUAL,
-                Collections.singletonList(expectedDepot == null ? null : Values.encodeText(expectedDepot)));
-        return write.withConditions(new Conditions(List.of(condition), List.of(DEPOT)));
+                Collections.singletonList(expectedValue == null ? null : Values.encodeText(expectedValue)));
+        return write.withConditions(new Conditions(List.of(condition), List.of(columnId)));
     }
 
     static Predicate<Message> isRequest(Class<? extends TransactionRequest> type) {
