@@ -114,6 +114,7 @@ In a step of 5 s at 25,000 writes/s, it took 12% more.
 
 - A late batch is refused for a foreign write within about a round trip before its issue, or within the difference of the nodes' cluster times, because no stored time says whose clock it is from.
   A foreign batch [counts from its decision](../bugs/write-order/false-refusals-of-late-writes.md#turns-without-a-pause), which leaves about 0.6% of the back-to-back turns refused.
+- A client's own conditional batch is foreign in all its partitions, which [refuses its other threads' list appends](../bugs/write-order/batches-refused-beside-own-condition.md).
 - Hundreds of one session's batches still wait for each other while another client writes their cells.
 - A late batch is refused if a foreign write has followed its overtake and replaced all its other cells, although it could succeed without effect (`ConcurrentBatchTest`). The partitions would have to agree that they have met the same write.
 - With the jar, a write is refused if its overtake is evicted and a foreign write has followed (`ChallengedWriteTest`). Its stamp could also be that of a write which a fast leader had acknowledged before the issue.
