@@ -226,7 +226,8 @@ public final class RetainedSnapshots {
     private void sweepSnapshots() {
         for (RetainedSnapshot retained : List.copyOf(snapshotsById.values())) {
             long idleNanos = runtime.getNowNanos() - retained.lastUseNanos;
-            if (idleNanos >= retained.idleTimeoutNanos) {
+            // A reclaimed snapshot has returned its budget, but still references its write buffers.
+            if (idleNanos >= retained.idleTimeoutNanos || retained.snapshot.isClosed()) {
                 releaseSnapshot(retained.id);
             } else if (idleNanos >= retained.supersedeTimeoutNanos && !supersededIds.contains(retained.id)) {
                 releaseOrSupersede(retained.id);

@@ -1,6 +1,7 @@
 package io.rangeview.view.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.MAP;
 
 import io.rangeview.request.SnapshotId;
 import io.rangeview.schema.KeyRange;
@@ -134,6 +135,24 @@ final class RetainedSnapshotMemoryTest {
 
             assertThat(ids.stream().filter(id -> retainedSnapshots.renewSnapshot(id) != null))
                     .containsExactly(ids.getLast());
+        }
+    }
+
+    /** Its write buffers are in no budget any more. */
+    @Test
+    void dropsAClosedSnapshotBeforeItsTimeout(@TempDir Path directory) {
+        Simulator simulator = new Simulator(1);
+        RetainedSnapshots retainedSnapshots = createRetainedSnapshots(simulator);
+        try (RocksStores stores = RocksStores.open(directory, 128 << 20)) {
+            ViewSnapshot snapshot = new ViewSnapshot(
+                    stores.getViewStore().openSnapshot(), KeyRange.ofPrefix(new byte[] {0}), (_, _, _, _) -> null);
+            retainedSnapshots.retainBetweenPages(
+                    retainedSnapshots.retainSnapshot(0, snapshot), Long.MAX_VALUE, false, () -> true);
+
+            snapshot.close();
+            simulator.runFor(Duration.ofSeconds(1));
+
+            assertThat(retainedSnapshots).extracting("snapshotsById", MAP).isEmpty();
         }
     }
 
