@@ -14,18 +14,25 @@ final class VoterObservations {
     /** Reports also name a node that has stalled briefly, until shortly after its return. */
     private static final long MIN_BROKEN_LINK_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** @param startNanosByUnavailableId the time of the first of the consecutive reports that name each node */
-    private record Observation(
-            List<Long> unavailableIds, Map<Long, Long> startNanosByUnavailableId, long receivedNanos) {}
+    /** A link that fails again within this time has not recovered. */
+    private static final long MIN_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The times of the first and the last report that name a node, with no gap of {@link #MIN_RECOVERY_NANOS} between them. */
+    private record Outage(long startNanos, long lastReportNanos) {}
+
+    private record Observation(List<Long> unavailableIds, Map<Long, Outage> outagesByNodeId, long receivedNanos) {}
 
     private final Map<Long, Observation> observationsByVoterId = new HashMap<>();
 
     void recordObservation(long voterId, List<Long> unavailableIds, long nowNanos) {
-        Observation previous = findRecentObservation(voterId, nowNanos);
-        Map<Long, Long> previousStarts = previous == null ? Map.of() : previous.startNanosByUnavailableId();
-        Map<Long, Long> starts = new HashMap<>();
-        unavailableIds.forEach(nodeId -> starts.put(nodeId, previousStarts.getOrDefault(nodeId, nowNanos)));
-        observationsByVoterId.put(voterId, new Observation(unavailableIds, starts, nowNanos));
+        Observation previous = observationsByVoterId.get(voterId);
+        Map<Long, Outage> outages = previous == null ? new HashMap<>() : previous.outagesByNodeId();
+        outages.values().removeIf(outage -> nowNanos - outage.lastReportNanos() >= MIN_RECOVERY_NANOS);
+        for (long nodeId : unavailableIds) {
+            Outage outage = outages.get(nodeId);
+            outages.put(nodeId, new Outage(outage == null ? nowNanos : outage.startNanos(), nowNanos));
+        }
+        observationsByVoterId.put(voterId, new Observation(unavailableIds, outages, nowNanos));
     }
 
     /** Returns whether more than half of {@code voterIds} reach the node. It counts itself only if another voter reaches it. */
@@ -39,7 +46,7 @@ final class VoterObservations {
         return observerCount > 0 && observerCount + (voterIds.contains(nodeId) ? 1 : 0) > voterIds.size() / 2;
     }
 
-    /** Returns whether the reports of either node have named the other as unavailable for {@link #MIN_BROKEN_LINK_NANOS}. */
+    /** Returns whether either node reports the other as unavailable, in an {@link Outage} of at least {@link #MIN_BROKEN_LINK_NANOS}. */
     boolean isLinkBroken(long firstId, long secondId, long nowNanos) {
         return hasReportedBrokenLink(firstId, secondId, nowNanos) || hasReportedBrokenLink(secondId, firstId, nowNanos);
     }
@@ -53,11 +60,11 @@ final class VoterObservations {
 
     private boolean hasReportedBrokenLink(long voterId, long peerId, long nowNanos) {
         Observation observation = findRecentObservation(voterId, nowNanos);
-        if (observation == null) {
+        if (observation == null || !observation.unavailableIds().contains(peerId)) {
             return false;
         }
-        Long startNanos = observation.startNanosByUnavailableId().get(peerId);
-        return startNanos != null && observation.receivedNanos() - startNanos >= MIN_BROKEN_LINK_NANOS;
+        Outage outage = observation.outagesByNodeId().get(peerId);
+        return outage != null && outage.lastReportNanos() - outage.startNanos() >= MIN_BROKEN_LINK_NANOS;
     }
 
     private @Nullable Observation findRecentObservation(long voterId, long nowNanos) {

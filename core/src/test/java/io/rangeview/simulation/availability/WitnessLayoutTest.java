@@ -294,6 +294,24 @@ final class WitnessLayoutTest {
                 .isTrue();
     }
 
+    @Test
+    void secondCopyStartsIfTheLinkOfTheTwoLiveReplicasFlaps() {
+        List<Long> replicaIds = getPlacement().replicas();
+        voters.get(2).retire();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        var network = cluster.getCluster().getNetwork();
+        for (int cycle = 0; cycle < 6; cycle++) {
+            network.partition(
+                    List.of(voters.get(0).getAddress()), List.of(voters.get(1).getAddress()));
+            cluster.runFor(Duration.ofMillis(2500));
+            network.healPartitions();
+            cluster.runFor(Duration.ofMillis(1500));
+        }
+
+        assertThat(getPlacement().replicas()).as("replicas before the timeout").isNotEqualTo(replicaIds);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1000, 1300, 1600, 1900, 2200})
     void shortPauseOfASecondReplicaStartsNoCopy(int pauseMillis) {
