@@ -11,3 +11,6 @@
 **Tests.** `CsvDialectTest.refusesAWideEncodingWithoutAByteOrderMark` and `keepsNulCharactersInValues`.
 
 **Cost.** A UTF-8 file is refused too, if all its separators and line ends are beside a NUL.
+
+**An incomplete fix.** An independent model tester (streams) imported such a file with `--columns`. One byte of a letter such as U+043B equals a delimiter, which passed the check.
+A file is now also refused if it has a delimiter with the neighbouring bytes of UTF-16 for every tenth line (`CsvDialectTest.refusesUtf16WhoseLettersHaveTheByteOfADelimiter`). A file without a header whose fields all start and end with characters above U+08FF can still pass.

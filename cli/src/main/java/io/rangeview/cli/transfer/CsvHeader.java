@@ -34,13 +34,17 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
     /** Finds a separator or line end without an adjacent NUL character. Text in UTF-16 or UTF-32 has one beside each. */
     private static final Pattern NARROW_DELIMITER = Pattern.compile("(?<!\\x00)[\\r\\n,;\\t|](?!\\x00)");
 
+    /** Finds a delimiter in UTF-16: before an ASCII character, or beside a letter from U+0100 to U+08FF, whose high byte is a control character. */
+    private static final Pattern UTF_16_DELIMITER =
+            Pattern.compile("[\\n,;\\t|]\\x00[\\w\"]\\x00|\\x00[\\n,;\\t|][\\x01-\\x08]|[\\x01-\\x08][\\n,;\\t|]\\x00");
+
     private static final String WIDE_ENCODING_MESSAGE =
             "the file has NUL characters, like UTF-16 without a byte order mark; pass --encoding, such as UTF-16LE or UTF-16BE";
     private static final int MAX_TITLE_RECORDS = 30;
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
     static CsvHeader findHeader(String sample, TableLayout table, InputOptions options) {
-        if (sample.indexOf(0) >= 0 && !NARROW_DELIMITER.matcher(sample).find()) {
+        if (hasWideEncoding(sample)) {
             throw new TransferException(WIDE_ENCODING_MESSAGE);
         }
         List<Character> separators =
@@ -60,6 +64,14 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
             new TitleCheck(header, table, new ValueParser(options.notation())).checkTitles(sample);
         }
         return header;
+    }
+
+    /** One byte of a letter can look like a narrow delimiter, as in U+043B, so a UTF-16 delimiter for every tenth line decides too. */
+    private static boolean hasWideEncoding(String sample) {
+        return sample.indexOf(0) >= 0
+                && (!NARROW_DELIMITER.matcher(sample).find()
+                        || 10 * UTF_16_DELIMITER.matcher(sample).results().count()
+                                >= sample.lines().count());
     }
 
     /** Names match without their punctuation, so {@code id;} names a column under any separator. */

@@ -190,6 +190,17 @@ class CsvDialectTest {
         assertThatThrownBy(() -> readValues(text)).hasMessageContaining("--encoding");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"OSL,Oslo\nXYZ,Тула\n", "ал,Тула\r\nбл,Алл\r\n", "ал,Тула\nбл,Алл\n", "1,上海\n2,上\n"})
+    void refusesUtf16WhoseLettersHaveTheByteOfADelimiter(String lines) {
+        columnNames = List.of("id", "note");
+        for (String encoding : List.of("UTF-16LE", "UTF-16BE")) {
+            String text = new String(lines.getBytes(Charset.forName(encoding)), UTF_8);
+
+            assertThatThrownBy(() -> readValues(text)).as(encoding).hasMessageContaining("--encoding");
+        }
+    }
+
     @Test
     void keepsNulCharactersInValues() throws IOException {
         assertThat(readValues("id,note\na,b\0\n")).containsExactly("b\0");
