@@ -100,6 +100,10 @@ record JobScheduler(MetadataDraft draft) {
             if (!job.specification().isDryRun()) {
                 draft.unreportedDrift = JobTotals.ZERO;
             }
+        } else if (state == JobState.DONE
+                && isOperatorRepair(job)
+                && !job.specification().isDryRun()) {
+            draft.unreportedDrift = draft.unreportedDrift.withoutBaseRanges(totals.driftedBaseRanges());
         }
         if (job.getKind() == JobKind.REPAIR && job.specification().isDryRun() && draft.formatVersion > 1) {
             // The segments that a dry run finds are rebuilt at once, so no later scan would count them.
@@ -156,11 +160,14 @@ record JobScheduler(MetadataDraft draft) {
 
     /** The unreported drift names no table, so a repair that omits a view leaves it to the next repair of all views. */
     private boolean reportsClusterDrift(Job job) {
-        return job.getKind() == JobKind.REPAIR
-                && !job.isAutomatic()
+        return isOperatorRepair(job)
                 && (draft.schema.getViews().stream()
                                 .allMatch(view -> job.specification().containsView(view.id()))
                         || draft.formatVersion < MetadataEntry.getFormatVersion(FeatureVersions.CORRECTED_APPLY));
+    }
+
+    private static boolean isOperatorRepair(Job job) {
+        return job.getKind() == JobKind.REPAIR && !job.isAutomatic();
     }
 
     /** The history is how the cluster knows that an empty directory has held its backups. */

@@ -48,4 +48,26 @@ final class RepairTotalsTest {
                 .as("drifted segments of all views")
                 .isOne();
     }
+
+    @Test
+    void baseDriftThatARepairOfOneViewHasReportedIsNotCountedAgain() {
+        Machine machine = cluster.getMachine(0);
+        cluster.createView(DRIVER_VIEW);
+        cluster.createView(INTACT_VIEW);
+        cluster.writeRows(machine, ROW_COUNT, 1, 10);
+        cluster.assertConvergence(ROW_COUNT);
+        SimulatedDisk disk = machine.getDisk();
+        DriftInjector.injectDrift(
+                disk.getBaseStore(), disk.getViewStore(), machine.getMetadata(), Shipments.TABLE, DriftKind.MISSING, 1);
+        assertThat(cluster.runJob(JobKind.REPAIR, DRIVER_VIEW.id()).getTotals().driftedBaseRanges())
+                .hasSize(1);
+        cluster.waitUntil(
+                "the automatic rebuild has ended",
+                () -> machine.getMetadata().jobs().stream()
+                        .allMatch(job -> job.state().isTerminal()));
+
+        assertThat(cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS).getTotals())
+                .as("totals of the next repair")
+                .matches(totals -> !totals.hasDrift());
+    }
 }
