@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -133,9 +134,7 @@ final class BackupOperations {
 
     BackupList listBackups(BackupRequest request) {
         String location = parseLocation(request.location());
-        var times = new RestorableTimes(readRestorableTimes(location).series().stream()
-                .map(series -> awaitStorage(series.excludeIncompleteRounds(storage, location)))
-                .toList());
+        var times = readRestorableTimes(location).mapSeries(createLossFilter(location));
         return new BackupList(
                 times.series().stream()
                         .map(ArchiveSeries::backupName)
@@ -185,15 +184,20 @@ final class BackupOperations {
     private JobStatus startRestoreAtTime(String location, BackupRequest request, Instant time) {
         long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
         RestorableTimes times = readRestorableTimes(location);
-        String name = times.findBackupName(timeMicros)
+        String name = times.findBackupName(timeMicros, createLossFilter(location))
                 .orElseThrow(() -> new AdminException(
                         HTTP_NOT_FOUND,
-                        time + " is outside the archive at " + location + "; " + times.describeIntervals()));
+                        time + " is outside the archive at " + location + "; "
+                                + times.mapSeries(createLossFilter(location)).describeIntervals()));
         return startJob(
                 JobKind.RESTORE,
                 new BackupOptions(
                         location, name, request.table(), request.targetTable(), request.skipViews(), timeMicros, 0),
                 request.verifyOnly());
+    }
+
+    private UnaryOperator<ArchiveSeries> createLossFilter(String location) {
+        return series -> awaitStorage(series.excludeIncompleteRounds(storage, location));
     }
 
     private RestorableTimes readRestorableTimes(String location) {

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** The times that the archives of a location cover. {@code series} is in the order of the backups. */
 record RestorableTimes(List<ArchiveSeries> series) {
@@ -21,6 +22,20 @@ record RestorableTimes(List<ArchiveSeries> series) {
                 .filter(candidate -> candidate.findRound(timeMicros) != null)
                 .map(ArchiveSeries::backupName)
                 .findFirst();
+    }
+
+    /** Prefers a backup that covers {@code timeMicros} after {@code lossFilter}. The restore of any other reports its lost file. */
+    Optional<String> findBackupName(long timeMicros, UnaryOperator<ArchiveSeries> lossFilter) {
+        return series.reversed().stream()
+                .filter(candidate -> candidate.findRound(timeMicros) != null
+                        && lossFilter.apply(candidate).findRound(timeMicros) != null)
+                .map(ArchiveSeries::backupName)
+                .findFirst()
+                .or(() -> findBackupName(timeMicros));
+    }
+
+    RestorableTimes mapSeries(UnaryOperator<ArchiveSeries> mapper) {
+        return new RestorableTimes(series.stream().map(mapper).toList());
     }
 
     List<BackupList.Interval> listIntervals() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.admin.BackupList;
 import io.rangeview.backup.format.ArchiveSeries;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RestorableTimesTest {
@@ -27,6 +28,16 @@ class RestorableTimesTest {
         assertThat(times.findBackupName(9_000_000)).hasValue("first");
         assertThat(times.findBackupName(11_000_000)).hasValue("second");
         assertThat(times.findBackupName(21_000_000)).isEmpty();
+    }
+
+    @Test
+    void prefersAnIntactSeriesToANewerOneWithALostFile() {
+        UnaryOperator<ArchiveSeries> lossFilter =
+                series -> series.backupName().equals("second") ? new ArchiveSeries("second", List.of()) : series;
+
+        assertThat(times.findBackupName(11_000_000, lossFilter)).hasValue("first");
+        assertThat(times.findBackupName(15_000_000, lossFilter)).hasValue("second");
+        assertThat(times.findBackupName(21_000_000, lossFilter)).isEmpty();
     }
 
     private static ArchiveSeries createSeries(String name, long startMillis, long endMillis) {
