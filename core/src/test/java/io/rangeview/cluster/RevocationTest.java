@@ -11,7 +11,10 @@ import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.codec.FeatureVersions;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.Keyspace;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedNetwork;
@@ -87,6 +90,44 @@ class RevocationTest {
 
         assertThat(MetadataRecovery.readMetadata(file).findRole(ROLE_NAME).grants())
                 .isEqualTo(isDropped ? List.of() : List.of(grant));
+    }
+
+    @Test
+    void recoveryKeepsTheGrantOnAKeyspaceInTheHashBucketOfADroppedOne() {
+        assertThat(recoverAfterCollidingKeyspaceDrop(true)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[grants on the empty keyspace]")
+    void recoveryKeepsTheGrantOnAnEmptyKeyspaceInTheHashBucketOfADroppedOne() {
+        assertThat(recoverAfterCollidingKeyspaceDrop(false))
+                .as("grants on the empty keyspace")
+                .hasSize(1);
+    }
+
+    /** Returns the grants of a role that had one on the keyspace "an", whose hash code equals that of the dropped "c0". */
+    private static List<Grant> recoverAfterCollidingKeyspaceDrop(boolean hasTable) {
+        SimulatedCluster cluster = createClusterWithRole(1);
+        SimulatedMember node = cluster.getNode(0);
+        var keyspace = new Keyspace("an", Map.of(), true);
+        var key = new Column(0, "id", ScalarType.INT, ColumnKind.PARTITION_KEY, false);
+        var table = new Table(1, keyspace.name(), "t", List.of(key), List.of(), List.of(), Map.of(), null);
+        Schema schema =
+                node.getMetadata().schema().withKeyspaces(List.of(keyspace, new Keyspace("c0", Map.of(), true)));
+        updateSchema(cluster, schema);
+        if (hasTable) {
+            updateSchema(cluster, schema.withTables(List.of(table)));
+        }
+        var grant = new Grant(Permission.READ, keyspace.name());
+        cluster.waitForResult(node.getService().submit(new MetadataCommand.GrantPermission(ROLE_NAME, grant)));
+        cluster.getSimulator().runFor(Duration.ofSeconds(2));
+        Schema rangeSchema = node.getMetadata().schema().withKeyspaces(List.of(keyspace));
+        cluster.killNode(0);
+        var file = node.getProcess().getDisk().getMetadataFile();
+
+        MetadataRecovery.forceSingleVoter(file, node.getNodeId(), (_, _) -> rangeSchema);
+
+        return MetadataRecovery.readMetadata(file).findRole(ROLE_NAME).grants();
     }
 
     @Test

@@ -49,7 +49,13 @@ public record Grant(
             return false;
         }
         if (table == null) {
-            return newSchema.getKeyspaceDropVersion(keyspace) > oldSchema.version();
+            // Names share drop versions. The drop of a keyspace also drops each of its tables, so one that was never
+            // dropped excludes it.
+            return newSchema.getKeyspaceDropVersion(keyspace) > oldSchema.version()
+                    && oldSchema.listNamedTables().stream()
+                            .filter(oldTable -> oldTable.keyspace().equals(keyspace))
+                            .noneMatch(oldTable -> newSchema.findTable(keyspace, oldTable.name()) != null
+                                    && newSchema.getDropVersion(oldTable) <= oldSchema.version());
         }
         Table oldTable = oldSchema.findTable(keyspace, table);
         Table newTable = newSchema.findTable(keyspace, table);
