@@ -108,7 +108,7 @@ public final class MetadataRecovery {
                                 .withRecovery(new RecoveryHistory.Recovery(
                                         snapshot.epoch(),
                                         point,
-                                        hasRoleVersion ? snapshot.getMetadata().roles() : List.of())))
+                                        hasRoleVersion ? state.metadata().roles() : List.of())))
                 .toBytes());
     }
 

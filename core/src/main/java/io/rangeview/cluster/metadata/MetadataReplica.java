@@ -167,13 +167,22 @@ final class MetadataReplica implements StateMachine {
 
     /** Replaces the state with {@code snapshot} if that is newer. */
     void installSnapshot(MetadataSnapshot snapshot) {
-        if (applied == null
-                || snapshot.recoveryHistory().isEmpty()
-                || snapshot.epoch() <= applied.epoch()
-                || snapshot.getMetadata().findRemovedNode(runtime.nodeId()) != null) {
+        if (applied == null || snapshot.recoveryHistory().isEmpty() || snapshot.epoch() <= applied.epoch()) {
             installIfNewer(snapshot);
-        } else if (!isCheckingRecovery) {
+            return;
+        }
+        if (isCheckingRecovery) {
+            return;
+        }
+        if (snapshot.getMetadata().findRemovedNode(runtime.nodeId()) == null) {
             checkRecovery(applied, snapshot, snapshot.recoveryHistory().findBranchPoint(applied));
+        } else {
+            // A removed node refuses no recovery, but may hold the only record of a revocation.
+            isCheckingRecovery = true;
+            sendRevocations(applied, snapshot, () -> {
+                isCheckingRecovery = false;
+                installIfNewer(snapshot);
+            });
         }
     }
 
@@ -203,17 +212,22 @@ final class MetadataReplica implements StateMachine {
                                 localSnapshot, snapshot, new OutdatedRecoveryException(recoveredPoint, localPoint));
                     } else {
                         isCheckingRecovery = false;
-                        installIfNewer(snapshot);
+                        installIfNewer(snapshot.withPendingRevocations(
+                                RecoveryHistory.listMissedRevocations(localSnapshot, snapshot)));
                     }
                 });
     }
 
     private void refuseRecovery(MetadataSnapshot local, MetadataSnapshot recovered, OutdatedRecoveryException cause) {
-        var report = new MetadataMessage.RevocationReport(
-                recovered.epoch(), RecoveryHistory.listMissedRevocations(local, recovered));
-        revocationSender.sendReport(report, () -> {
+        sendRevocations(local, recovered, () -> {
             throw cause;
         });
+    }
+
+    private void sendRevocations(MetadataSnapshot local, MetadataSnapshot recovered, Runnable callback) {
+        var report = new MetadataMessage.RevocationReport(
+                recovered.epoch(), RecoveryHistory.listMissedRevocations(local, recovered));
+        revocationSender.sendReport(report, callback);
     }
 
     /** Starts to store the revocations of {@code report} if it is for this epoch, and returns whether the durable state has them. */

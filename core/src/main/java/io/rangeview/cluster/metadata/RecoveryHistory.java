@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
+import io.rangeview.schema.Schema;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,7 +22,7 @@ record RecoveryHistory(List<Recovery> recoveries, List<MissedRevocation> pending
     /**
      * A recovery kept the changes of {@code previousEpoch} up to {@code point}.
      *
-     * @param roles those at {@code point}; empty before feature version 7
+     * @param roles those at {@code point}, with the grants adapted to its schema; empty before feature version 7
      */
     record Recovery(int previousEpoch, RecoveryPoint point, List<Role> roles) {}
 
@@ -78,16 +79,30 @@ record RecoveryHistory(List<Recovery> recoveries, List<MissedRevocation> pending
     /** Returns the revocations that {@code local} has stored since its history left that of {@code other}, which must have a recovery. */
     static List<MissedRevocation> listMissedRevocations(MetadataSnapshot local, MetadataSnapshot other) {
         Recovery branch = other.recoveryHistory().findBranch(local);
-        if (isOnOtherBranch(local, other)) {
+        boolean isOnOtherBranch = isOnOtherBranch(local, other);
+        if (isOnOtherBranch) {
             // Both start from one log. The local roles follow from the other point only if that is the earlier one.
             Recovery localBranch = local.recoveryHistory().findBranch(other);
             branch = branch.point().roleVersion() < localBranch.point().roleVersion() ? branch : localBranch;
         }
-        return local.state().roleVersion() > branch.point().roleVersion()
+        // On another branch, local may have committed missed revocations, which leave its role version.
+        return (isOnOtherBranch || local.state().roleVersion() > branch.point().roleVersion())
                         && other.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY
                 ? MissedRevocation.listRevocations(
-                        branch.roles(), local.getMetadata().roles())
+                        followRenames(branch.roles(), local, other),
+                        followRenames(local.getMetadata().roles(), local, other))
                 : List.of();
+    }
+
+    /** Returns {@code roles} with the names that the views of {@code local} have in {@code other}. */
+    private static List<Role> followRenames(List<Role> roles, MetadataSnapshot local, MetadataSnapshot other) {
+        Schema localSchema = local.getMetadata().schema();
+        Schema otherSchema = other.getMetadata().schema();
+        return roles.stream()
+                .map(role -> role.withGrants(role.grants().stream()
+                        .map(grant -> grant.followRename(localSchema, otherSchema))
+                        .toList()))
+                .toList();
     }
 
     /**

@@ -54,6 +54,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Three of five nodes are lost, and the metadata is recovered from a survivor that had missed a change. */
@@ -230,6 +231,66 @@ final class OutdatedMetadataRecoveryTest {
                 .containsExactly(List.of(writeGrant), List.of());
         commitCommand(outdatedSurvivor, new MetadataCommand.GrantPermission("clerk", READ_GRANT));
         assertThat(listEffectiveRoles(outdatedSurvivor).getFirst().grants()).containsExactly(writeGrant, READ_GRANT);
+    }
+
+    @Test
+    void survivorThatWasRemovedInItsAbsenceSendsItsRevocations() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine removedSurvivor = cluster.getMachine(1);
+        dropRoleUnseenBy(outdatedSurvivor, removedSurvivor);
+        long removedId = getNodeId(removedSurvivor);
+        removedSurvivor.getProcess().kill();
+        recoverMetadata(outdatedSurvivor, removedSurvivor);
+        long survivorId = getNodeId(outdatedSurvivor);
+        for (int range = 0; range < outdatedSurvivor.getMetadata().ranges().size(); range++) {
+            commitCommand(outdatedSurvivor, new MetadataCommand.OverrideRange(range, 0, survivorId, true));
+        }
+        IntStream.range(0, 2).forEach(_ -> cluster.getCluster().addMachine().start());
+        cluster.runFor(Duration.ofSeconds(10));
+        commitCommand(outdatedSurvivor, new MetadataCommand.RemoveNode(removedId));
+        cluster.waitUntil(
+                "the survivor is removed", () -> outdatedSurvivor.getMetadata().findRemovedNode(removedId) != null);
+
+        removedSurvivor.start();
+        cluster.waitUntil(
+                "the removed survivor has an empty disk",
+                () -> removedSurvivor.getDisk().getNodeId() != removedId);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(outdatedSurvivor.getMetadata().roles()).isEmpty();
+    }
+
+    /** The member numbers decide which of two recoveries from one point replaces the other. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void secondRecoveryOnAThirdSurvivorKeepsACommittedMissedDrop(int firstIndex, int thirdIndex) {
+        Machine firstSurvivor = cluster.getMachine(firstIndex);
+        Machine thirdSurvivor = cluster.getMachine(thirdIndex);
+        Machine currentSurvivor = cluster.getMachine(3);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(), true)));
+        cluster.runFor(Duration.ofSeconds(2));
+        List.of(firstSurvivor, thirdSurvivor)
+                .forEach(machine -> machine.getProcess().kill());
+        cluster.runFor(Duration.ofSeconds(5));
+        commitCommand(currentSurvivor, new MetadataCommand.DropRole("former"));
+        currentSurvivor.getProcess().kill();
+        List.of(cluster.getMachine(0), cluster.getMachine(4)).forEach(Machine::retire);
+        forceSingleVoter(firstSurvivor);
+        firstSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        confirmDisks(firstSurvivor);
+        currentSurvivor.start();
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        currentSurvivor.retire();
+        cluster.waitUntil(
+                "the drop is committed",
+                () -> firstSurvivor.getMetadata().roles().isEmpty());
+
+        recoverMetadata(thirdSurvivor, firstSurvivor);
+
+        assertThat(listEffectiveRoles(firstSurvivor)).isEmpty();
+        assertThat(listEffectiveRoles(thirdSurvivor)).isEmpty();
     }
 
     /** After its second start, the recovered node commits nothing until its disk is confirmed. */
