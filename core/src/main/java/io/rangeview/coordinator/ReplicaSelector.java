@@ -128,12 +128,16 @@ final class ReplicaSelector {
         return returnsToThisNode ? ownId : findReachableReplica(replicaIds, call.getNextSlot());
     }
 
-    /** Returns whether each replica has reported the expiry, or has been unreachable for {@link #CURSOR_EXPIRY_DELAY_NANOS}. */
+    /**
+     * Returns whether each replica has reported the expiry, or has been unreachable for {@link #CURSOR_EXPIRY_DELAY_NANOS} while this shard
+     * reached a majority. Without one, an unreachable replica may be healthy.
+     */
     boolean hasCursorExpiredOnReachableReplicas(Call call) {
         long nowNanos = environment.runtime().getNowNanos();
         return getReplicaIds(call.getRange(), call.getOperation()).stream()
                 .allMatch(nodeId -> call.hasCursorExpiredOn(nodeId)
                         || (!environment.transport().isReachable(nodeId)
+                                && environment.connectivity().getMajorityDurationNanos() >= CURSOR_EXPIRY_DELAY_NANOS
                                 && nowNanos - getUnreachableSinceNanos(nodeId).orElse(nowNanos)
                                         >= CURSOR_EXPIRY_DELAY_NANOS));
     }

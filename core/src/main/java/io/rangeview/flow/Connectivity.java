@@ -41,6 +41,7 @@ public final class Connectivity {
     private final Long2ObjectHashMap<Link> linksByPeerId = new Long2ObjectHashMap<>();
     private boolean hasMajority = true;
     private long majorityLossNanos;
+    private long majorityStartNanos;
     private boolean isIsolated;
     private volatile boolean shouldShedClients;
 
@@ -56,11 +57,17 @@ public final class Connectivity {
         this.runtime = runtime;
         this.transport = transport;
         this.metadata = metadata;
+        this.majorityStartNanos = runtime.getNowNanos();
         transport.addPeerListener(this::handleReachabilityChange);
     }
 
     public boolean hasMajority() {
         return hasMajority;
+    }
+
+    /** Returns for how long {@link #hasMajority} has been true without interruption, or 0 while it is false. */
+    public long getMajorityDurationNanos() {
+        return hasMajority ? runtime.getNowNanos() - majorityStartNanos : 0;
     }
 
     /** Returns whether the shard has lacked working links to a majority for longer than a reconnection takes. */
@@ -106,6 +113,8 @@ public final class Connectivity {
         hasMajority = isMajority(this::hasWorkingLink);
         if (hadMajority) {
             majorityLossNanos = runtime.getNowNanos();
+        } else {
+            majorityStartNanos = runtime.getNowNanos();
         }
         isIsolated = !hasMajority && runtime.getNowNanos() - majorityLossNanos >= ISOLATION_DELAY_NANOS;
         shouldShedClients = isIsolated && !transport.getReachablePeers().isEmpty() && !canServeAnyRange();

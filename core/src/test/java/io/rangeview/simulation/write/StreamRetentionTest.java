@@ -13,6 +13,7 @@ import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
@@ -117,6 +118,30 @@ final class StreamRetentionTest {
                 .hasMessageContainingAll("The cursor has expired", "may work again");
         cluster.getMachine(2).getProcess().resume();
         cluster.runFor(Duration.ofSeconds(2));
+        assertThat(readChanges(firstCursor)).hasSize(11);
+    }
+
+    @Test
+    void isolationOfTheCoordinatorDoesNotCountTowardTheExpiryDelay() {
+        cluster.writeRows(machine, 10, 1, 900);
+        trimStream(machine);
+        trimStream(cluster.getMachine(1));
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        network.isolate(machine.getAddress());
+        cluster.runFor(Duration.ofSeconds(22));
+        network.healPartitions();
+        network.partition(
+                List.of(machine.getAddress()), List.of(cluster.getMachine(2).getAddress()));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        Throwable failure = catchThrowable(() -> readChanges(firstCursor));
+
+        assertThat(failure).as("failure of the read").hasMessageContaining("may have them");
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThatThrownBy(() -> readChanges(firstCursor))
+                .hasMessageContainingAll("The cursor has expired", "may work again");
+        network.healPartitions();
+        cluster.runFor(Duration.ofSeconds(5));
         assertThat(readChanges(firstCursor)).hasSize(11);
     }
 
