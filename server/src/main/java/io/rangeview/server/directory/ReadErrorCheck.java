@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -183,10 +184,32 @@ public final class ReadErrorCheck {
     }
 
     private static final class LocalDisk implements Disk {
-        /** Opens {@code file} for each chunk, so that the operator can replace it. */
+        /** Reads a table file with direct I/O, as a compaction does, because the page cache can hide a bad sector. */
         @Override
         public int readChunk(Path file, long offset) throws IOException {
-            try (FileChannel channel = FileChannel.open(file)) {
+            if (file.toString().endsWith(".sst")) {
+                try {
+                    return readChunkWithOption(file, offset, getDirectOption());
+                } catch (IOException | UnsupportedOperationException | ReflectiveOperationException failure) {
+                    if (failure instanceof IOException ioFailure && FileErrors.isEio(ioFailure)) {
+                        throw ioFailure;
+                    }
+                    // The runtime or file system has no direct I/O, or offset is the unaligned end of the file.
+                }
+            }
+            return readChunkWithOption(file, offset, READ);
+        }
+
+        /** The option is in the optional module {@code jdk.unsupported}, for whose classes javac's warning cannot be suppressed. */
+        private static OpenOption getDirectOption() throws ReflectiveOperationException {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        }
+
+        /** Opens {@code file} for each chunk, so that the operator can replace it. */
+        private static int readChunkWithOption(Path file, long offset, OpenOption option) throws IOException {
+            try (FileChannel channel = FileChannel.open(file, option)) {
                 return channel.read(ByteBuffer.allocate(CHUNK_BYTES), offset);
             }
         }

@@ -2,18 +2,26 @@ package io.rangeview.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileErrors;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ReadErrorCheckTest {
     private static final Path STORE_DIRECTORY = Path.of("data/base");
+    private static final int TABLE_FILE_BYTES = (3 << 20) + 123;
     private static final int LONG_OUTAGE_SECONDS = 3600;
     private static final int CANCELLATION_SECONDS = 2 * LONG_OUTAGE_SECONDS;
 
@@ -103,6 +111,44 @@ final class ReadErrorCheckTest {
         runSalvage();
 
         assertThat(salvageModes).containsExactly(false, false);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readsACachedTableFileFromTheDevice(@TempDir Path directory) throws IOException {
+        Path file = Files.write(directory.resolve("000012.sst"), new byte[TABLE_FILE_BYTES]);
+        assumeTrue(
+                List.of("ext4", "xfs").contains(Files.getFileStore(file).type()),
+                "the file system must support direct I/O on a block device");
+        var _ = Files.readAllBytes(file);
+        long initialByteCount = getDeviceReadBytes();
+
+        assertThat(confirmDamageOnLocalDisk(file)).isFalse();
+
+        assertThat(getDeviceReadBytes() - initialByteCount)
+                .as("bytes read from the device")
+                .isGreaterThanOrEqualTo(TABLE_FILE_BYTES);
+    }
+
+    @Test
+    void readableTableFilesOfAnyLengthAreNoDamage(@TempDir Path directory) throws IOException {
+        for (int byteCount : List.of(0, 1, 4096, 1 << 20, TABLE_FILE_BYTES)) {
+            Path file = Files.write(directory.resolve(byteCount + ".sst"), new byte[byteCount]);
+
+            assertThat(confirmDamageOnLocalDisk(file)).isFalse();
+        }
+        assertThat(confirmDamageOnLocalDisk(directory.resolve("missing.sst"))).isFalse();
+    }
+
+    private static boolean confirmDamageOnLocalDisk(Path file) {
+        return new ReadErrorCheck(Path.of("data"), () -> true, () -> false)
+                .confirmDamage(createReadError().markAsReadError(file));
+    }
+
+    private static long getDeviceReadBytes() throws IOException {
+        var counters = new Properties();
+        counters.load(new StringReader(Files.readString(Path.of("/proc/thread-self/io"))));
+        return Long.parseLong(counters.getProperty("read_bytes"));
     }
 
     private void runSalvage() {
