@@ -2,6 +2,7 @@ package io.rangeview.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,20 @@ final class KeyLayoutTest {
         assertThat(convertAfterRestart("id", List.of("a", "b"), 1, null)).isEqualTo(expectedKey);
         assertThat(convertAfterRestart("id", List.of("a", "b", "c"), 1, null, null))
                 .isEqualTo(expectedKey);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[key after the second upgrade]")
+    void renamedKeySurvivesARollbackOfThePlugin() {
+        Struct initialKey = convertAfterRestart("id", List.of("a"), 1);
+        assertThat(convertAfterRestart("code", List.of("a"), 1)).isEqualTo(initialKey);
+
+        // The plugin of release 0.4.0 commits offsets without the layout's entries.
+        offset = Map.of("position", "");
+
+        assertThat(convertAfterRestart("code", List.of("a"), 1))
+                .as("key after the second upgrade")
+                .isEqualTo(initialKey);
     }
 
     private Struct convertAfterRestart(String columnName, List<String> fieldNames, @Nullable Integer... values) {
