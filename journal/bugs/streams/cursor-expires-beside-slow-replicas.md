@@ -15,3 +15,5 @@
 **Short pauses.** An independent model tester (clients) paused the only replica with the changes for 2 s, and `changes --follow` stopped, because a node is unreachable after one second of silence.
 The expiry now waits until each replica without an answer has been unreachable for 20 s, and then says that the cursor may work again. A real expiry is reported that much later after a node's death or the coordinator's start.
 `cursorDoesNotExpireWhileTheReplicasThatHaveItsChangesArePaused` failed before.
+
+That delay first [included the coordinator's own isolation](reconnection-expires-cursor.md).

@@ -18,3 +18,6 @@ The tester's script then showed 20 keys, and no row in two partitions.
 ## Limits
 
 The offset is the connector's only state. Without a layout in it, keys get the current names: after a reset of the offsets, after a crash before the first commit, and with an offset of 0.4.0. Only in the last case can the task know, and it logs a warning.
+
+The plugin of 0.4.0 uses the current names, and commits offsets without the layout. A return to it after a rename therefore changes all keys, and a second upgrade does not restore them.
+`KeyLayoutTest.renamedKeySurvivesARollbackOfThePlugin` is expected to fail; it supplies such an offset, and does not run that plugin. No fix was tried: the released plugin cannot change, and its records already have the other keys.
