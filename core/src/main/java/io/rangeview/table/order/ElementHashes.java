@@ -72,7 +72,7 @@ final class ElementHashes {
     }
 
     /** Hashes the key encoding, in which equal values, such as 1.0 and 1.00, have equal bytes. */
-    private static int hashKey(CollectionType type, byte[] key) {
+    static int hashKey(CollectionType type, byte[] key) {
         ByteWriter writer = new ByteWriter(key.length + 2);
         type.getKeyType().writeComparable(key, KeyEncoding.V2, writer);
         return hashBytes(writer.toByteArray());

@@ -48,6 +48,9 @@ final class RowAccessCollector {
     /** Only up to entry format 4. Since then a list stores its own history. */
     private boolean recordsListEdits;
 
+    /** From entry format 7 on, equal keys with different bytes, such as 1.5 and 1.50, name one element. */
+    private boolean normalizesKeys;
+
     private RowAccessCollector(BaseTable table) {
         this.table = table;
     }
@@ -56,6 +59,7 @@ final class RowAccessCollector {
     static List<RowAccess> collectWrite(BaseTable table, PartitionWrite write, EntryFormat format) {
         RowAccessCollector collector = new RowAccessCollector(table);
         collector.recordsListEdits = !format.isAtLeast(EntryFormat.FORMAT_5);
+        collector.normalizesKeys = format.isAtLeast(EntryFormat.FORMAT_7);
         boolean isExplicit = write.timestamp().source() == WriteTimestamp.Source.EXPLICIT;
         write.operations().forEach(operation -> collector.addAccess(collector.createAccess(operation, isExplicit)));
         if (write.conditions() != null) {
@@ -235,20 +239,23 @@ final class RowAccessCollector {
             return isInsertion ? insertionMask : ANY_ELEMENT;
         }
         if (update.key() != null) {
-            return getElementBit(update.key());
+            return getElementBit(type, update.key());
         }
         if (type == null) {
             return ANY_ELEMENT;
         }
         long elementMask = 0;
         for (byte[] key : ElementHashes.listKeys(type, update)) {
-            elementMask |= getElementBit(key);
+            elementMask |= getElementBit(type, key);
         }
         return elementMask;
     }
 
-    private static long getElementBit(byte[] key) {
-        return 1L << Math.floorMod(Hashes.hashBytes(key), Long.SIZE);
+    private long getElementBit(@Nullable CollectionType type, byte[] key) {
+        long hash = normalizesKeys && type != null && type.getKeyType().hasEquivalentValues()
+                ? ElementHashes.hashKey(type, key)
+                : Hashes.hashBytes(key);
+        return 1L << Math.floorMod(hash, Long.SIZE);
     }
 
     private void addCondition(Condition condition, boolean isMet) {

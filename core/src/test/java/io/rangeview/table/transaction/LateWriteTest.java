@@ -17,6 +17,7 @@ import io.rangeview.request.Attempt;
 import io.rangeview.request.Condition;
 import io.rangeview.request.ConditionalBatchResult;
 import io.rangeview.request.Conditions;
+import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
@@ -30,11 +31,16 @@ import io.rangeview.request.transaction.TransactionRequest.Refuse;
 import io.rangeview.request.transaction.TransactionRequest.Reject;
 import io.rangeview.request.transaction.TransactionRequest.ReserveRank;
 import io.rangeview.request.transaction.TransactionRequest.Resolve;
+import io.rangeview.schema.CollectionType;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Values;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.testing.ExpectedFailure;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,6 +174,19 @@ final class LateWriteTest {
                 .as("answer to the late batch")
                 .isEqualTo(Answer.SUCCESS);
         assertThat(ranges.readValue(0, STOP, ScriptedRanges.WAYPOINTS)).isEqualTo("ab");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.5", "1.50"})
+    void lateConditionalWriteIsRefusedAfterItsClientHasSetAnEqualKey(String laterKey) {
+        CollectionType type = CollectionType.ofMap(ScalarType.DECIMAL, ScalarType.TEXT);
+        ranges.addColumn(new Column(TAGS, "rates", type, ColumnKind.REGULAR, false));
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(createCollectionWrite(issueTimestamp(CLIENT), createRateUpdate(laterKey, "later")));
+
+        var result = ranges.write(requireDepot(createCollectionWrite(late, createRateUpdate("1.5", "late")), null));
+
+        assertThat(getAnswer(result)).isEqualTo(Answer.INVALID);
     }
 
     @Test
@@ -849,6 +868,12 @@ final class LateWriteTest {
 
     private Answer runEditBatch(WriteTimestamp timestamp, RowOperation edit) {
         return runBatch(createCollectionWrite(timestamp, edit), setDepot(1, timestamp, "batch"));
+    }
+
+    private static RowOperation createRateUpdate(String key, String value) {
+        ElementUpdate update = new ElementUpdate(
+                TAGS, ElementUpdate.Kind.SET, Values.encodeDecimal(new BigDecimal(key)), Values.encodeText(value));
+        return new RowOperation.Upsert(List.of(Values.encodeInt(STOP)), false, List.of(), List.of(update), 0);
     }
 
     private static PartitionWrite createCollectionWrite(WriteTimestamp timestamp, RowOperation edit) {
