@@ -44,7 +44,7 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
 
     /** {@code sample} is the start of the file. Throws {@link TransferException} unless the header fits the table. */
     static CsvHeader findHeader(String sample, TableLayout table, InputOptions options) {
-        if (hasWideEncoding(sample)) {
+        if (hasWideEncoding(sample, options.columnNames().isEmpty())) {
             throw new TransferException(WIDE_ENCODING_MESSAGE);
         }
         List<Character> separators =
@@ -66,12 +66,17 @@ record CsvHeader(char separator, long lineNumber, List<Field> fields, List<Integ
         return header;
     }
 
-    /** One byte of a letter can look like a narrow delimiter, as in U+043B, so a UTF-16 delimiter for every tenth line decides too. */
-    private static boolean hasWideEncoding(String sample) {
-        return sample.indexOf(0) >= 0
-                && (!NARROW_DELIMITER.matcher(sample).find()
-                        || 10 * UTF_16_DELIMITER.matcher(sample).results().count()
-                                >= sample.lines().count());
+    /**
+     * One byte of a letter can look like a narrow delimiter, as in U+043B. The NUL characters of a header then show the encoding. Without a header, a UTF-16
+     * delimiter for every tenth line does.
+     */
+    private static boolean hasWideEncoding(String sample, boolean hasHeader) {
+        if (sample.indexOf(0) < 0) {
+            return false;
+        }
+        long wideDelimiterCount = UTF_16_DELIMITER.matcher(sample).results().count();
+        return !NARROW_DELIMITER.matcher(sample).find()
+                || (!hasHeader && 10 * wideDelimiterCount >= sample.lines().count());
     }
 
     /** Names match without their punctuation, so {@code id;} names a column under any separator. */

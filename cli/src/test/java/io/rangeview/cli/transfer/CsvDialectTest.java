@@ -202,6 +202,11 @@ class CsvDialectTest {
     }
 
     @Test
+    void keepsAValueThatLooksLikeUtf16BelowAHeader() throws IOException {
+        assertThat(readValues("id,note\na,\"h\0,\0J\0\"\n")).containsExactly("h\0,\0J\0");
+    }
+
+    @Test
     void keepsNulCharactersInValues() throws IOException {
         assertThat(readValues("id,note\na,b\0\n")).containsExactly("b\0");
         columnNames = List.of("id", "note");
