@@ -79,6 +79,11 @@ public record WriteTimestamp(
         return source == Source.DRIVER && attempt != null && attempt.isMonotonic();
     }
 
+    /** Returns whether the write's driver is {@linkplain Attempt#isBlocking blocking}. */
+    public boolean isBlocking() {
+        return attempt != null && attempt.isBlocking();
+    }
+
     /** Returns whether a refusal of the write must stop the other attempts with this timestamp. */
     public boolean hasFinalRefusal() {
         return source == Source.DRIVER && attempt != null && (attempt.isMonotonic() || attempt.mayBeSpeculative());
@@ -91,7 +96,7 @@ public record WriteTimestamp(
      * @param subject such as "write" or "batch"
      */
     public RequestException createOrderRefusal(String subject, String cause) {
-        return attempt != null && attempt.isBlocking()
+        return isBlocking()
                 ? new RequestException(
                         RequestException.Kind.TIMEOUT,
                         RequestException.Code.EARLIER_ATTEMPT,

@@ -52,7 +52,7 @@ final class SpeculationCheck {
         // The same, among those that a foreign write may follow.
         long replacedMicros = NO_ATTEMPT;
         boolean hasQueuedReplacement = false;
-        long steadyIssueMicros = attempt.steadyIssueMicros() == 0 ? timestamp.micros() : attempt.steadyIssueMicros();
+        long steadyIssueMicros = getSteadyIssueMicros(timestamp, attempt);
         // Whether the attempt lags behind another that was unanswered at its issue, and whether a foreign write may
         // follow that one.
         boolean lagsBehindAttempt = false;
@@ -79,11 +79,19 @@ final class SpeculationCheck {
                         || lagsBehindReplacedAttempt
                         || isDelayedAttempt(replacedMicros, recentWrites, issueTime, steadyIssueMicros, incoming))) {
             String cause = "it may be a speculative execution of a write that another client has replaced since";
-            // The coordinator would take an old batch for that of a slow clock, and confirm its resend.
-            throw attempt.isOld() && attempt.declaration() == Attempt.Declaration.BLOCKING_BATCH
-                    ? timestamp.createOrderRefusal("batch", cause)
-                    : RequestException.createChallenge(cause);
+            throw createRefusal(timestamp, attempt, cause);
         }
+    }
+
+    /** Returns a challenge, or a timeout for an old batch: the coordinator would take that for a slow clock's, and confirm its resend. */
+    static RequestException createRefusal(WriteTimestamp timestamp, Attempt attempt, String cause) {
+        return attempt.isOld() && attempt.declaration() == Attempt.Declaration.BLOCKING_BATCH
+                ? timestamp.createOrderRefusal("batch", cause)
+                : RequestException.createChallenge(cause);
+    }
+
+    static long getSteadyIssueMicros(WriteTimestamp timestamp, Attempt attempt) {
+        return attempt.steadyIssueMicros() == 0 ? timestamp.micros() : attempt.steadyIssueMicros();
     }
 
     /**
@@ -105,7 +113,7 @@ final class SpeculationCheck {
     }
 
     /** The offset of their client's clock cancels out, and so does a step that precedes both writes. */
-    private static boolean hasGreaterLag(RecentWrite incoming, RecentWrite other) {
+    static boolean hasGreaterLag(RecentWrite incoming, RecentWrite other) {
         long otherLagMicros = other.proposalMicros() - other.timestampMicros();
         return incoming.proposalMicros() - incoming.timestampMicros()
                 >= otherLagMicros + OvertakeCheck.MIN_SPECULATION_AGE_MICROS;

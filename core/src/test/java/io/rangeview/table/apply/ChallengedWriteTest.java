@@ -135,6 +135,61 @@ final class ChallengedWriteTest {
         assertThat(range.listRecords(table.id())).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "BLOCKING, 1200, CHALLENGED",
+        "BLOCKING, 2600, CHALLENGED",
+        "BLOCKING_BATCH, 1200, CHALLENGED",
+        "BLOCKING_BATCH, 2600, TIMEOUT"
+    })
+    void blockingSpeculationOnANewConnectionRestoresNoTruncatedRow(
+            Declaration declaration, int delayMillis, Answer expectedAnswer) {
+        long issueMicros = range.getNowMicros();
+        range.advanceTime(Duration.ofMillis(80));
+        write(createFirstArrival(declaration, issueMicros), NORTH);
+        truncateTable();
+        range.advanceTime(Duration.ofMillis(delayMillis));
+
+        assertThat(write(createFirstArrival(declaration, issueMicros + 50_000), NORTH))
+                .isEqualTo(expectedAnswer);
+        assertThat(range.listRecords(table.id())).isEmpty();
+    }
+
+    @Test
+    void refusalOfAnOvertakenBlockingWriteNamesItsCause() {
+        WriteTimestamp lateTimestamp = createBlockingArrival().withIssueTime(new IssueTime(NOW_MICROS, 500));
+        range.advanceTime(Duration.ofMillis(1));
+        write(createBlockingArrival(), NORTH);
+        truncateTable();
+        write(createBlockingArrival(), SOUTH);
+
+        assertThat(applyWrite(lateTimestamp, NORTH, update(1, NOTE, "a")).failure())
+                .hasMessageContaining("a later write of the same client");
+    }
+
+    @Test
+    void batchOfASlowClockIsRepeatedOnANewConnectionAfterATruncation() {
+        write(createBatchArrival(500), NORTH);
+        truncateTable();
+
+        assertThat(write(createBatchArrival(500), NORTH)).isEqualTo(Answer.APPLIED);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[rows after the speculative execution]")
+    void blockingSpeculationOfAFastClockRestoresNoTruncatedRow() {
+        long timestampMicros = range.getNowMicros() + 500_000;
+        write(createFirstArrival(Declaration.BLOCKING_BATCH, timestampMicros), NORTH);
+        truncateTable();
+        range.advanceTime(Duration.ofSeconds(1));
+
+        write(createFirstArrival(Declaration.BLOCKING_BATCH, timestampMicros + 50_000), NORTH);
+
+        assertThat(range.listRecords(table.id()))
+                .as("rows after the speculative execution")
+                .isEmpty();
+    }
+
     @Test
     void otherWriteInFlightDuringATruncationIsChallengedOnlyIfItsResendKeepsTheOrder() {
         write(createArrival(WRITER, NOW_MICROS), NORTH);
@@ -633,8 +688,12 @@ final class ChallengedWriteTest {
 
     /** Returns the timestamp of a batch that arrives now, on a connection that shows no delay. */
     private WriteTimestamp createBatchArrival(int timestampAgeMillis) {
-        long micros = range.getNowMicros() - timestampAgeMillis * 1000L;
-        return createTimestamp(WRITER, micros, Declaration.BLOCKING_BATCH, micros)
+        return createFirstArrival(Declaration.BLOCKING_BATCH, range.getNowMicros() - timestampAgeMillis * 1000L);
+    }
+
+    /** Returns the timestamp of a write that arrives now, on a connection that has not measured its client's clock. */
+    private WriteTimestamp createFirstArrival(Declaration declaration, long micros) {
+        return createTimestamp(WRITER, micros, declaration, micros)
                 .withIssueTime(new IssueTime(range.getNowMicros() + 1000, 500));
     }
 

@@ -136,6 +136,37 @@ final class SpeculativeBatchTest {
         assertThat(ranges.readValue(0, STOP, DEPOT)).isEqualTo("later");
     }
 
+    /** A retry policy of gocql answers the failure with a new timestamp, although its call has returned. */
+    @Test
+    @ExpectedFailure(message = "[value after the retry]")
+    void retryOfAStoppedSpeculationReplacesNoWrite() {
+        assertSpeculationIsChallenged(DELAY_MICROS);
+
+        startBatch(issueTimestamp(CLIENT), "first");
+        ranges.deliverAll();
+
+        assertThat(ranges.readValue(0, STOP, DEPOT)).as("value after the retry").isEqualTo("later");
+    }
+
+    /** Its connection was open before the equal batch, and has not measured its clock. */
+    @Test
+    @ExpectedFailure(message = "[result of the delayed batch]")
+    void delayedBatchOfASlowClockIsRepeatedOnANewConnection() {
+        startBatch(createArrival(ranges.getNowMicros() - 1_900_000, 0), "first");
+        ranges.deliverAll();
+        startBatch(issueTimestamp(OTHER_CLIENT), "other");
+        ranges.deliverAll();
+        long micros = ranges.getNowMicros() - 1_900_000;
+        ranges.advanceTime(150_000);
+        Attempt attempt =
+                new Attempt(CLIENT, micros, Attempt.Declaration.BLOCKING_BATCH, true, Attempt.Confirmation.NONE);
+
+        CompletableFuture<?> result = startBatch(createArrival(micros, 0).withAttempt(attempt), "first");
+        ranges.deliverAll();
+
+        assertThat(result).as("result of the delayed batch").isCompleted();
+    }
+
     @Test
     void awaitedBatchIsRepeatedWithASlowClockAndADelay() {
         assertAwaitedBatchIsRepeated(0, 500_000, 150_000);
