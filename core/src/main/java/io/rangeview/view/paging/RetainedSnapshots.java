@@ -5,11 +5,13 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.view.stream.ProbeStamp;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,8 @@ public final class RetainedSnapshots {
 
     /** Bounds the snapshots that a flush narrows on the foreground workers only for repeated requests. */
     private static final int MAX_SUPERSEDED_COUNT = 1024;
+
+    private static final int INITIAL_NARROWING_COUNT = 2;
 
     static final long MAX_PAGING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -52,6 +56,10 @@ public final class RetainedSnapshots {
     /** Those whose next page has been answered, oldest first. Only a repeated request for that page can need them. */
     private final SequencedSet<SnapshotId> supersededIds = new LinkedHashSet<>();
 
+    /** The snapshots that the last sweep found to pin a retired write buffer, and whose narrowing has not started. */
+    private final Queue<RetainedSnapshot> narrowingQueue = new ArrayDeque<>();
+
+    private int runningNarrowingCount;
     private boolean isSweepScheduled;
 
     private static final class RetainedSnapshot {
@@ -224,6 +232,7 @@ public final class RetainedSnapshots {
     }
 
     private void sweepSnapshots() {
+        narrowingQueue.clear();
         for (RetainedSnapshot retained : List.copyOf(snapshotsById.values())) {
             long idleNanos = runtime.getNowNanos() - retained.lastUseNanos;
             // A reclaimed snapshot has returned its budget, but still references its write buffers.
@@ -232,11 +241,26 @@ public final class RetainedSnapshots {
             } else if (idleNanos >= retained.supersedeTimeoutNanos && !supersededIds.contains(retained.id)) {
                 releaseOrSupersede(retained.id);
             } else if (!retained.isNarrowed && retained.snapshot.pinsObsoleteMemory()) {
-                narrowSnapshot(retained);
+                narrowingQueue.add(retained);
             }
+        }
+        // Writes share the workers, so few narrowings run at once. A backlog pins memory outside any budget, so each
+        // sweep doubles their number.
+        for (int count = Math.max(INITIAL_NARROWING_COUNT, runningNarrowingCount); count > 0; count--) {
+            narrowNextSnapshot();
         }
         isSweepScheduled = false;
         scheduleSweep();
+    }
+
+    private void narrowNextSnapshot() {
+        while (!narrowingQueue.isEmpty()) {
+            RetainedSnapshot retained = narrowingQueue.remove();
+            if (snapshotsById.containsKey(retained.id)) {
+                narrowSnapshot(retained);
+                return;
+            }
+        }
     }
 
     /** The disk space is reserved for the snapshots that some client is known to need. */
@@ -244,6 +268,7 @@ public final class RetainedSnapshots {
         ViewSnapshot snapshot = retained.snapshot;
         boolean isSuperseded = supersededIds.contains(retained.id);
         retained.isNarrowed = true;
+        runningNarrowingCount++;
         if (isSuperseded) {
             reclaimableSnapshots.addSnapshot(snapshot);
         }
@@ -255,6 +280,8 @@ public final class RetainedSnapshots {
                             if (!isOpen) {
                                 releaseSnapshot(retained.id);
                             }
+                            runningNarrowingCount--;
+                            narrowNextSnapshot();
                         });
     }
 

@@ -156,6 +156,35 @@ final class RetainedSnapshotMemoryTest {
         }
     }
 
+    /** Each worker task takes 100 ms of simulated time, and the first sweep is at 250 ms. */
+    @Test
+    void narrowsFewSnapshotsAtOnceAndMoreWhileABacklogRemains(@TempDir Path directory) {
+        Simulator simulator = new Simulator(1);
+        SimulatedProcess process = createProcess(simulator);
+        process.setWorkerDelayNanos(Duration.ofMillis(100).toNanos());
+        RetainedSnapshots retainedSnapshots = new RetainedSnapshots(process.getShard(0), new ReclaimableSnapshots());
+        try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
+            Store store = stores.getViewStore();
+            writeRows(store, 1);
+            List<StoreSnapshot> snapshots =
+                    Stream.generate(store::openSnapshot).limit(1000).toList();
+            snapshots.forEach(snapshot -> retainedSnapshots.retainSnapshot(
+                    0, new ViewSnapshot(snapshot, KeyRange.ofPrefix(new byte[] {1}), (_, _, _, _) -> null)));
+            store.flush();
+            writeRows(store, 1);
+            store.flush();
+
+            simulator.runFor(Duration.ofMillis(400));
+            assertThat(snapshots.stream()
+                            .filter(StoreSnapshot::pinsObsoleteMemory)
+                            .count())
+                    .isEqualTo(998);
+
+            simulator.runFor(Duration.ofMillis(2600));
+            assertThat(snapshots).noneMatch(StoreSnapshot::pinsObsoleteMemory);
+        }
+    }
+
     @Test
     void limitsTheNumberOfSmallSpilledSnapshots(@TempDir Path directory) {
         try (RocksStores stores = RocksStores.open(directory, 128 << 20)) {
@@ -192,9 +221,12 @@ final class RetainedSnapshotMemoryTest {
     }
 
     private static RetainedSnapshots createRetainedSnapshots(Simulator simulator) {
-        SimulatedProcess process = new SimulatedProcess(
+        return new RetainedSnapshots(createProcess(simulator).getShard(0), new ReclaimableSnapshots());
+    }
+
+    private static SimulatedProcess createProcess(Simulator simulator) {
+        return new SimulatedProcess(
                 new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1);
-        return new RetainedSnapshots(process.getShard(0), new ReclaimableSnapshots());
     }
 
     private static void writeRows(Store store, int rowCount) {
