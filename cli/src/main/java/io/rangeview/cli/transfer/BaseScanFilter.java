@@ -27,22 +27,21 @@ import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view's {@code WHERE} clause in a scan of its base table. Unlike a view, a {@code SELECT} refuses overlapping comparisons and
- * limits the product of its key lists, so those restrictions are tested on the returned rows. Thread-safe.
+ * A view's {@code WHERE} clause in a scan of its base table. The server ends no page before its first match, so a selective filter there
+ * would exceed the request timeout. It gets only the restrictions that name whole partitions, and the others are tested on the returned rows. Thread-safe.
  */
 final class BaseScanFilter {
     private record BoundFilter(List<TableColumn> columns, ColumnFilter filter) {}
 
     private final TableLayout baseTable;
     private final List<Relation> relations;
-    private final List<Relation> serverRelations = new ArrayList<>();
+    private final List<Relation> serverRelations;
     private final List<BoundFilter> clientFilters = new ArrayList<>();
 
     BaseScanFilter(CqlSession session, TableLayout baseTable, String whereClause) {
@@ -51,23 +50,32 @@ final class BaseScanFilter {
         this.relations =
                 ((Statement.Select) StatementParser.parseStatement(query, null).statement()).relations();
 
+        this.serverRelations = findPartitionRelations();
+        relations.stream()
+                .filter(relation -> !serverRelations.contains(relation))
+                .forEach(relation -> clientFilters.add(bindFilter(session, relation)));
+    }
+
+    /** Returns one {@code =} or {@code IN} for each partition key column, or none unless a {@code SELECT} accepts all of them. */
+    private List<Relation> findPartitionRelations() {
+        List<Relation> keyRelations = new ArrayList<>();
         long keyCount = 1;
-        for (Relation relation : relations) {
-            TableColumn column = resolveColumns(relation).getFirst();
-            long nextKeyCount = column.isKey() && relation.operator() == Operator.IN
-                    ? keyCount * Math.max(1, listOperands(relation).size())
-                    : keyCount;
-            boolean isAccepted = nextKeyCount <= QueryLimits.MAX_KEY_COMBINATIONS
-                    && serverRelations.stream().noneMatch(other -> areOverlapping(relation, other));
-            if (isAccepted) {
-                serverRelations.add(relation);
-                keyCount = nextKeyCount;
+        for (TableColumn column : baseTable.listColumns(ColumnKind.PARTITION_KEY)) {
+            Relation relation = relations.stream()
+                    .filter(candidate -> candidate.operator() == Operator.EQUAL || candidate.operator() == Operator.IN)
+                    .filter(candidate -> resolveColumns(candidate).contains(column))
+                    .findFirst()
+                    .orElse(null);
+            if (relation == null) {
+                return List.of();
             }
-            // The elements that satisfy CONTAINS decide when the view row expires.
-            if (!isAccepted || (column.isMultiCell() && !relation.operator().isNullTest())) {
-                clientFilters.add(bindFilter(session, relation));
+            keyCount *= Math.max(1, listOperands(relation).size());
+            if (keyCount > QueryLimits.MAX_KEY_COMBINATIONS) {
+                return List.of();
             }
+            keyRelations.add(relation);
         }
+        return keyRelations;
     }
 
     /** Returns the restrictions that the server tests, each preceded by {@code AND}. */
@@ -85,10 +93,8 @@ final class BaseScanFilter {
 
     /** Returns the columns that {@link #matchesRow} and {@link #computeTtlSeconds} read. */
     List<TableColumn> listRequiredColumns() {
-        return Stream.concat(
-                        clientFilters.stream().flatMap(bound -> bound.columns().stream()),
-                        listFilteredValueColumns().stream()
-                                .filter(column -> column.isMultiCell() && column.type() instanceof UserDefinedType))
+        return clientFilters.stream()
+                .flatMap(bound -> bound.columns().stream())
                 .distinct()
                 .toList();
     }
@@ -106,6 +112,7 @@ final class BaseScanFilter {
         }
         Stream<IntStream> matchingIndexes = clientFilters.stream()
                 .filter(bound -> column.isMultiCell() && bound.columns().contains(column))
+                .filter(bound -> !bound.filter().operator().isNullTest())
                 .map(bound -> bound.filter().findMatchingEntries(requireNonNull(readValue(row, bound.columns()))));
         return Stream.concat(Stream.of(liveIndexes), matchingIndexes)
                 .map(indexes -> indexes.mapToLong(index -> cellTtls[index]).summaryStatistics())
@@ -120,6 +127,10 @@ final class BaseScanFilter {
         DataType type = columns.size() == 1
                 ? columns.getFirst().type()
                 : DataTypes.tupleOf(columns.stream().map(TableColumn::type).toArray(DataType[]::new));
+        if (relation.operator().isNullTest()) {
+            return new BoundFilter(
+                    columns, new ColumnFilter(0, ValueTypes.convertType(type), relation.operator(), List.of()));
+        }
         DataType operandType = switch (relation.operator()) {
             case CONTAINS -> type instanceof MapType map ? map.getValueType() : ((ContainerType) type).getElementType();
             case CONTAINS_KEY -> ((MapType) type).getKeyType();
@@ -167,17 +178,6 @@ final class BaseScanFilter {
                         .map(tuple -> ((Expression.Tuple) tuple).elements().getFirst())
                         .toList()
                 : operands;
-    }
-
-    /** In a {@code SELECT}, a column has either one equality, or at most one bound at each end. */
-    private static boolean areOverlapping(Relation first, Relation second) {
-        boolean areOppositeBounds = first.operator().isSlice()
-                && second.operator().isSlice()
-                && first.operator().isLowerBound() != second.operator().isLowerBound();
-        return first.operator().selectsKeys()
-                && second.operator().selectsKeys()
-                && !areOppositeBounds
-                && !Collections.disjoint(first.columnNames(), second.columnNames());
     }
 
     /** Returns the value of one column, or the tuple of several. */

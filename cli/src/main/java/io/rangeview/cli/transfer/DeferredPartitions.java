@@ -62,7 +62,12 @@ final class DeferredPartitions {
                                 filteredColumns.stream().map(TimeColumns::createExpiryColumn))
                         .toList()
                 : List.of();
-        List<TableColumn> columns = Stream.of(selectedColumns, filter.listRequiredColumns(), expiryColumns, primaryKey)
+        List<TableColumn> filterOnlyColumns = filter.listRequiredColumns().stream()
+                .filter(column -> !selectedColumns.contains(column))
+                .filter(column ->
+                        primaryKey.stream().noneMatch(key -> key.name().equals(column.name())))
+                .toList();
+        List<TableColumn> columns = Stream.of(selectedColumns, filterOnlyColumns, expiryColumns, primaryKey)
                 .flatMap(List::stream)
                 .toList();
         this.query = "SELECT " + RowSelection.formatSelectors(columns) + source;

@@ -51,6 +51,8 @@ class BusyViewExportIT {
             "tags IS NOT NULL",
             "fees CONTAINS 1",
             "fees CONTAINS KEY 'b'",
+            "region = 1 AND id IN " + LONG_LIST + " AND stop != 2",
+            "id >= 40 AND day NOT IN (1)",
             "target IS NOT NULL");
 
     private CqlSession session;
@@ -147,6 +149,38 @@ class BusyViewExportIT {
                     .extracting(line -> Integer.valueOf(line.split(",", -1)[1]))
                     .containsExactlyInAnyOrderElementsOf(
                             IntStream.range(0, MOVING_ROW_COUNT).boxed().toList());
+        }
+    }
+
+    @Test
+    void eachRequestForASelectiveViewScansOnePageOfTheBaseTable(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.startCluster("selective-view-export", 1, 2);
+                CqlSession openSession = CqlSessions.openSession(
+                        List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null)) {
+            session = openSession;
+            scansView = false;
+            session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy'}");
+            session.execute("CREATE TABLE k.loads (id int, stop int, depot int, state text, PRIMARY KEY (id, stop))");
+            session.execute("CREATE MATERIALIZED VIEW k.by_depot AS SELECT * FROM k.loads WHERE depot IS NOT NULL"
+                    + " AND state IS NULL PRIMARY KEY (depot, id, stop)");
+            for (int stop = 0; stop < 210; stop++) {
+                session.execute("INSERT INTO k.loads (id, stop) VALUES (1, " + stop + ")");
+            }
+            session.execute("UPDATE k.loads SET depot = 7, state = 'closed' WHERE id = 1 AND stop = 208");
+            session.execute("UPDATE k.loads SET depot = 7 WHERE id = 1 AND stop = 209");
+            awaitView("by_depot");
+            AtomicInteger laterPageCount = new AtomicInteger();
+
+            List<String> lines = exportView("by_depot", directory.resolve("rows.csv"), false, request -> {
+                laterPageCount.addAndGet(request.getPagingState() == null ? 0 : 1);
+                return null;
+            });
+
+            assertThat(lines)
+                    .hasSize(2)
+                    .filteredOn(line -> line.contains("7,1,209"))
+                    .hasSize(1);
+            assertThat(laterPageCount).hasValue(210 / 20);
         }
     }
 
