@@ -12,4 +12,4 @@ The server evaluates their operands. A view row expires with the last element or
 
 **Test.** `BusyViewExportIT.baseTableScanReturnsTheRowsAndExpiriesOfEachFilter` compares twelve filters with their export at rest.
 
-**Cost.** The scan also transfers each collection under `CONTAINS`, each filtered user type that is not frozen, and the rows that only the client rejects.
+**Cost.** The scan also transfers each collection under `CONTAINS`, each filtered user type that is not frozen, and the rows that only the client rejects. It later came to [test nearly all filters in the client](selective-view-export-timeout.md).
