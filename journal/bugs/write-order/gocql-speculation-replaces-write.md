@@ -70,6 +70,14 @@ In the other, it leads by 100 ms, and of two awaited calls 50 ms apart only the 
 **Rejected by reasoning, for the step:** measuring the clock by a challenge. The difference between the timestamps of a batch and its resend bounds the delay whatever the offset is.
 But the resend cannot be told from another goroutine's equal batch, and one that misses its challenge is a timely write that replaces the later one.
 
+**That timeout also meets awaited batches,** as an independent model tester (write order) showed: 3 of 30 from a clock that was 1.9 or 3 s slow, if every second one was delayed by 80 or 150 ms. None did before.
+It stays, because the challenge lost writes. `delayedBatchOfASlowClockIsRepeatedOnANewConnection` is expected to fail.
+
+**A false message,** from the same tester: 736 of 938 refusals of equal writes beside conditions blamed an earlier attempt "with the same timestamp", although gocql sent one. A blocking driver now gets the cause with the same error code, and 0 of 269 had that text.
+The first guess, `mayBeDuplicate`, left 177 of 238: they were challenges that `WriteStages` replaces behind a later write. `ChallengedWriteTest.refusalOfAnOvertakenBlockingWriteNamesItsCause` shows it.
+
+A [retry policy](gocql-retries-stopped-batch.md) and a [truncation](gocql-speculation-restores-truncated-row.md) have their own entries.
+
 **Tests.** `SpeculativeBatchTest`, whose `awaitedBatchIsRepeatedAfterAStep` and `equalWritesOfTwoGoroutinesAreNotChallenged` are expected to fail; `RequestTrackerTest.firstBatchOfGocqlIsIssuedAtItsTimestampButNotBeforeItsConnection`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
 
 **Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. Two clients of 64 goroutines on one row reached 3,300 to 4,200 writes/s, against 17,100 with 0.4.0. A batch times out if it meets any challenge with a correct clock.
