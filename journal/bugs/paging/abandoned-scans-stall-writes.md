@@ -17,6 +17,8 @@
 | After | 2 | 1g | 126, 108, 207, 161, 137, 945 |
 | After | 2 | 640m | 148, 116, 111, 154, 78, 68 |
 
+In a paired run of 100 s on two cores, the slowest write took 1,815 ms before, with errors, and 437 ms after, with none. The cause of the remaining peaks was not isolated.
+
 **Cost.** The narrowings take as much CPU time as before. A backlog of seconds still delays writes, which limits the pinned memory.
 
 **Rejected without a run.** A fixed limit, or the background workers: under saturation, retired buffers would accumulate on the heap.
