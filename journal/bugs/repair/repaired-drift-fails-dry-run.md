@@ -1,13 +1,20 @@
-# Base drift that `repair --view` had fixed failed each later dry run
+# Drift that `repair --view` had fixed failed each later dry run
 
-**Found by** an independent model tester (streams).
+**Found by** two independent model testers, in unreleased code.
 
-**How it showed.** `repair --view` reported and fixed four base ranges. Each `repair --dry-run` then reported them again and exited with 1, until a full repair.
+**How it showed.** `repair --view` reported and fixed four base ranges. Each `repair --dry-run` then reported them again and exited with 1, until a repair of all views.
+After a fix for base ranges, the same happened with four view segments that a dry run had found.
 
-**Cause.** A regression of [counting automatic fixes only in a repair of all views](../views/status-page-statements.md). The drift that an operator's repair finds is also recorded as unreported, and a repair of one view no longer cleared it.
+**Cause.** A failed attempt to fix [the status page's credit of a repair with other tables' drift](../views/status-page-statements.md). The unreported drift names no table, so the attempt let only a repair of all views
+count and clear it. But the drift that an operator's own repair or dry run finds is recorded there too.
 
-**Fix.** Such a repair removes the base ranges that it reports itself.
+**Fix.** The attempt is undone, because the wrong credit is the lesser bug. Each completed repair of an operator reports and clears all unreported drift, as in 0.4.0.
 
-**Test.** `RepairTotalsTest.baseDriftThatARepairOfOneViewHasReportedIsNotCountedAgain` failed before.
+**Tests.** `RepairTotalsTest.dryRunFindsNoDriftAfterARepairOfTheDriftedView` and `dryRunFindsNoBaseDriftAfterARepairOfOneView`.
 
-**Cost.** An earlier automatic fix of another table in the same range is not reported separately. In the simulator, a repair that started before the range's automatic rebuild had ended reported that range again.
+**Failed attempts.**
+
+- Excluding each repair with `--view` failed two cases of `PeerCopyTest`, whose cluster has one view.
+- A repair of one view removed the base ranges that it had reported. The counts of segments and rebuilt rows stayed, and cannot be divided among the views.
+
+**Untried:** unreported drift for each table, which changes the metadata's format.

@@ -8,7 +8,7 @@
 
 **Fix.** The two labels now say "on the live nodes". A failed verification turns the banner amber until a later backup, restore or verification of its location succeeds, or the job leaves the history. A build's row count says that it is summed over the replicas. A hint names a view that refuses reads for an oversized key. A quantile in the histogram's unbounded bucket is that bucket's mean, from the sum of all values.
 
-Drift that no job has reported names no table, so from feature version 7 only a repair that covers every view counts and clears it (`RepairTotalsTest`). Excluding each repair with `--view` failed two cases of `PeerCopyTest`, whose cluster has one view. A repair with `--ranges` still counts it, as the manual says.
+**Open:** `JobScheduler` adds drift that no job has reported to the next repair, whatever its tables (`RepairTotalsTest.repairOfOneViewCountsNoDriftOfAnother`). [An attempt to fix that](../repair/repaired-drift-fails-dry-run.md) was undone.
 
 **Test.** `StatusPageBrowserTest.doesNotLabelATotalAsOfAllNodesWhileOneIsDown`. `FailedVerificationBannerTest`. `ArchiveBacklogMetricTest` and `OmittedRowStatusTest`. `MeasuredLagTest`.
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         name = "repair",
         description = {
             "Find and fix drift in base and view rows, and wait.",
-            "A repair of all views also counts drift that the cluster fixed by itself since the previous one."
+            "The counts include drift that the cluster fixed by itself since the previous repair."
         })
 public final class RepairCommand extends JobStartingCommand {
     /** The JSON result. All three drift fields are counts. */

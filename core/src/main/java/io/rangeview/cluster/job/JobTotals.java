@@ -27,12 +27,6 @@ public record JobTotals(
                 scannedBytes + other.scannedBytes);
     }
 
-    public JobTotals withoutBaseRanges(List<Integer> removedRanges) {
-        List<Integer> ranges = new ArrayList<>(driftedBaseRanges);
-        ranges.removeAll(removedRanges);
-        return new JobTotals(ranges, driftedSegmentCount, rebuiltRowCount, scannedBytes);
-    }
-
     public boolean hasDrift() {
         return !driftedBaseRanges.isEmpty() || driftedSegmentCount > 0;
     }

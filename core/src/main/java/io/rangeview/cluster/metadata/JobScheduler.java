@@ -95,15 +95,11 @@ record JobScheduler(MetadataDraft draft) {
 
     void endJob(Job job, JobState state, @Nullable String failure) {
         JobTotals totals = job.getTotals();
-        if (state == JobState.DONE && reportsClusterDrift(job)) {
+        if (state == JobState.DONE && job.getKind() == JobKind.REPAIR && !job.isAutomatic()) {
             totals = totals.add(draft.unreportedDrift);
             if (!job.specification().isDryRun()) {
                 draft.unreportedDrift = JobTotals.ZERO;
             }
-        } else if (state == JobState.DONE
-                && isOperatorRepair(job)
-                && !job.specification().isDryRun()) {
-            draft.unreportedDrift = draft.unreportedDrift.withoutBaseRanges(totals.driftedBaseRanges());
         }
         if (job.getKind() == JobKind.REPAIR && job.specification().isDryRun() && draft.formatVersion > 1) {
             // The segments that a dry run finds are rebuilt at once, so no later scan would count them.
@@ -156,18 +152,6 @@ record JobScheduler(MetadataDraft draft) {
                 replaceJob(job.withProgress(nodeId, progress.withFinished(false)));
             }
         }
-    }
-
-    /** The unreported drift names no table, so a repair that omits a view leaves it to the next repair of all views. */
-    private boolean reportsClusterDrift(Job job) {
-        return isOperatorRepair(job)
-                && (draft.schema.getViews().stream()
-                                .allMatch(view -> job.specification().containsView(view.id()))
-                        || draft.formatVersion < MetadataEntry.getFormatVersion(FeatureVersions.CORRECTED_APPLY));
-    }
-
-    private static boolean isOperatorRepair(Job job) {
-        return job.getKind() == JobKind.REPAIR && !job.isAutomatic();
     }
 
     /** The history is how the cluster knows that an empty directory has held its backups. */
