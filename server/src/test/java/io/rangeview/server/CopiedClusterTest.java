@@ -120,16 +120,7 @@ class CopiedClusterTest {
     @Test
     void copyCannotTakeTheIdOfANodeThatRefusesItsPassword() throws Exception {
         copyCluster(1);
-        HttpServer server = HttpServer.create(
-                new InetSocketAddress(original.getAddress(1), NodeConfiguration.DEFAULT_ADMIN_PORT),
-                0,
-                "/",
-                exchange -> {
-                    exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAUTHORIZED, -1);
-                    exchange.close();
-                });
-        resources.add(() -> server.stop(0));
-        server.start();
+        startServerAtOriginalAddress(HttpURLConnection.HTTP_UNAUTHORIZED);
 
         assertThatThrownBy(() -> moveNode(1)).hasMessageContainingAll(original.getAddress(1), "refuses the password");
     }
@@ -193,6 +184,40 @@ class CopiedClusterTest {
         copyCluster(1);
 
         assertThat(catchThrowable(() -> moveNode(1))).as("refusal of move-node").isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[refusal of move-node]")
+    void copyWithoutAPasswordFileCannotTakeTheIdOfANodeWithTls() throws Exception {
+        copyRunningNodeWithTls();
+        Files.delete(getConfiguration(1).clusterDirectory().resolve("admin-password"));
+
+        assertThat(catchThrowable(() -> moveNode(1))).as("refusal of move-node").isNotNull();
+    }
+
+    /** The server stands for a proxy. A connection timeout has the same effect as its error. */
+    @Test
+    @ExpectedFailure(message = "chmod 600")
+    void stoppedNodeMovesDespiteTheModeOfAnUnusedPasswordFile() throws Exception {
+        copyCluster(1);
+        Path passwordFile = getConfiguration(1).clusterDirectory().resolve("admin-password");
+        Files.setPosixFilePermissions(passwordFile, PosixFilePermissions.fromString("rw-r--r--"));
+        startServerAtOriginalAddress(HttpURLConnection.HTTP_BAD_GATEWAY);
+
+        assertThat(catchThrowable(() -> moveNode(1))).isNull();
+    }
+
+    private void startServerAtOriginalAddress(int statusCode) throws IOException {
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(original.getAddress(1), NodeConfiguration.DEFAULT_ADMIN_PORT),
+                0,
+                "/",
+                exchange -> {
+                    exchange.sendResponseHeaders(statusCode, -1);
+                    exchange.close();
+                });
+        resources.add(() -> server.stop(0));
+        server.start();
     }
 
     private void copyRunningNodeWithTls() throws IOException, InterruptedException {

@@ -1,8 +1,10 @@
 package io.rangeview.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.type.DataType;
@@ -199,6 +201,19 @@ class CsvDialectTest {
 
             assertThatThrownBy(() -> readValues(text)).as(encoding).hasMessageContaining("--encoding");
         }
+    }
+
+    /** In UTF-16LE, the first byte of U+4E0A is a line feed. All bytes of this file are valid UTF-8. */
+    @Test
+    @ExpectedFailure(message = "[refusal of the encoding]")
+    void refusesUtf16WithoutAHeaderWhoseFieldsHaveOnlyChineseCharacters() {
+        columnNames = List.of("id", "note");
+        String text = new String("北海,海上天\n南海,海上天\n".getBytes(UTF_16LE), UTF_8);
+
+        assertThat(catchThrowable(() -> readValues(text)))
+                .as("refusal of the encoding")
+                .isNotNull()
+                .hasMessageContaining("--encoding");
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.rangeview.raft.Membership;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.DurableFile;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,28 @@ final class RecoveryHistoryTest {
         fixture.submit(new MetadataCommand.RevokePermission(ROLE_NAME, OTHER_GRANT));
 
         assertThat(listRemainingGrants()).containsExactly(RENAMED_GRANT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[grants after the report]")
+    void revocationIsAppliedToAViewThatWasRenamedSinceTheRecovery() {
+        renameView("renamed_since");
+        recovered = new MetadataSnapshot(
+                recovered.epoch(), recovered.position(), fixture.getState(), recovered.recoveryHistory());
+        renameView("name_on_survivor");
+        assertThat(fixture.submit(new MetadataCommand.RevokePermission(
+                                ROLE_NAME, new Grant(Permission.READ, "freight", "name_on_survivor")))
+                        .isAccepted())
+                .isTrue();
+        assertThat(fixture.getMetadata().roles().getFirst().grants()).containsExactly(OTHER_GRANT);
+
+        assertThat(listRemainingGrants()).as("grants after the report").containsExactly(OTHER_GRANT);
+    }
+
+    private void renameView(String name) {
+        Schema schema = fixture.getMetadata().schema();
+        updateSchema(schema.withTables(
+                List.of(schema.tables().getFirst(), schema.tables().getLast().withName("freight", name))));
     }
 
     private List<Grant> listRemainingGrants() {

@@ -40,7 +40,9 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -237,6 +240,43 @@ final class OutdatedMetadataRecoveryTest {
     void survivorThatWasRemovedInItsAbsenceSendsItsRevocations() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine removedSurvivor = cluster.getMachine(1);
+        long removedId = removeSurvivorWithMissedDrop(outdatedSurvivor, removedSurvivor);
+
+        removedSurvivor.start();
+        waitForEmptyDisk(removedSurvivor, removedId);
+
+        assertThat(outdatedSurvivor.getMetadata().roles()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[roles of the recovered node]")
+    void removedSurvivorRepeatsRevocationsThatAreLostForFiveSeconds() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine removedSurvivor = cluster.getMachine(1);
+        long removedId = removeSurvivorWithMissedDrop(outdatedSurvivor, removedSurvivor);
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        AtomicBoolean hasDroppedReport = new AtomicBoolean();
+        network.setFilter((senderId, _, channel, message) -> {
+            boolean isReport = senderId == removedId
+                    && channel == Channel.METADATA
+                    && new String(message, StandardCharsets.ISO_8859_1).contains("former");
+            hasDroppedReport.compareAndSet(false, isReport);
+            return isReport;
+        });
+
+        removedSurvivor.start();
+        cluster.waitUntil("a revocation report is dropped", hasDroppedReport::get);
+        cluster.runFor(Duration.ofSeconds(5));
+        network.setFilter((_, _, _, _) -> false);
+        waitForEmptyDisk(removedSurvivor, removedId);
+
+        assertThat(outdatedSurvivor.getMetadata().roles())
+                .as("roles of the recovered node")
+                .isEmpty();
+    }
+
+    /** Returns the node id of {@code removedSurvivor}, which stays stopped. */
+    private long removeSurvivorWithMissedDrop(Machine outdatedSurvivor, Machine removedSurvivor) {
         dropRoleUnseenBy(outdatedSurvivor, removedSurvivor);
         long removedId = getNodeId(removedSurvivor);
         removedSurvivor.getProcess().kill();
@@ -250,14 +290,14 @@ final class OutdatedMetadataRecoveryTest {
         commitCommand(outdatedSurvivor, new MetadataCommand.RemoveNode(removedId));
         cluster.waitUntil(
                 "the survivor is removed", () -> outdatedSurvivor.getMetadata().findRemovedNode(removedId) != null);
+        return removedId;
+    }
 
-        removedSurvivor.start();
+    private void waitForEmptyDisk(Machine removedSurvivor, long removedId) {
         cluster.waitUntil(
                 "the removed survivor has an empty disk",
                 () -> removedSurvivor.getDisk().getNodeId() != removedId);
         cluster.runFor(Duration.ofSeconds(2));
-
-        assertThat(outdatedSurvivor.getMetadata().roles()).isEmpty();
     }
 
     /** The member numbers decide which of two recoveries from one point replaces the other. */

@@ -176,6 +176,52 @@ final class LateWriteTest {
         assertThat(ranges.readValue(0, STOP, ScriptedRanges.WAYPOINTS)).isEqualTo("ab");
     }
 
+    @Test
+    @ExpectedFailure(message = "[answer to the late batch]")
+    void lateBatchSucceedsAfterAConditionalBatchOfItsClientOnASharedColumn() {
+        ranges.addMapColumn();
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        runConditionalBatch(
+                update(STOP, NOTE, "conditional"), TestWrites.createTagUpdate(STOP, TAGS + 1, "conditional"));
+
+        assertThat(runEditBatch(late, update(STOP, NOTE, "late"), TestWrites.createTagUpdate(STOP, TAGS, "late")))
+                .as("answer to the late batch")
+                .isEqualTo(Answer.SUCCESS);
+        assertThat(List.of(ranges.readValue(0, STOP, NOTE), ranges.readValue(0, STOP, TAGS)))
+                .containsExactly("conditional", "late");
+    }
+
+    @Test
+    void lateBatchSucceedsAfterAnotherClientHasSetAnotherElement() {
+        ranges.addMapColumn();
+
+        assertThat(runLateBatchAfterOtherElement(false, TestWrites.createTagUpdate(STOP, TAGS, "late")))
+                .isEqualTo(Answer.SUCCESS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the late batch]")
+    void lateBatchSucceedsAfterAnotherClientHasSetItsKeyInAnotherRow() {
+        ranges.addMapColumn();
+
+        assertThat(runLateBatchAfterOtherElement(
+                        false,
+                        TestWrites.createTagUpdate(STOP, TAGS, "late"),
+                        TestWrites.createTagUpdate(STOP + 1, TAGS + 1, "late")))
+                .as("answer to the late batch")
+                .isEqualTo(Answer.SUCCESS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[answer to the late batch]")
+    void lateBatchSucceedsAfterAnotherClientHasSetAnotherElementUsingATimestamp() {
+        ranges.addMapColumn();
+
+        assertThat(runLateBatchAfterOtherElement(true, TestWrites.createTagUpdate(STOP, TAGS, "late")))
+                .as("answer to the late batch")
+                .isEqualTo(Answer.SUCCESS);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"1.5", "1.50"})
     void lateConditionalWriteIsRefusedAfterItsClientHasSetAnEqualKey(String laterKey) {
@@ -857,17 +903,27 @@ final class LateWriteTest {
     }
 
     /** Its condition is on a partition that no other write uses. */
-    private void runConditionalBatch(RowOperation edit) {
+    private void runConditionalBatch(RowOperation... edits) {
         WriteTimestamp timestamp = issueTimestamp(CLIENT);
         var result = ranges.startTransaction(
-                createCollectionWrite(timestamp, edit).withConditions(new Conditions(List.of(), List.of())),
+                createCollectionWrite(timestamp, edits).withConditions(new Conditions(List.of(), List.of())),
                 requireDepot(setNote(2, timestamp, "conditional"), null));
         ranges.deliverAll();
         assertThat(result).isCompletedWithValue(ConditionalBatchResult.APPLIED);
     }
 
-    private Answer runEditBatch(WriteTimestamp timestamp, RowOperation edit) {
-        return runBatch(createCollectionWrite(timestamp, edit), setDepot(1, timestamp, "batch"));
+    /** Before the batch arrives, another client sets the key {@code TAGS + 1} in the row {@code STOP}. */
+    private Answer runLateBatchAfterOtherElement(boolean usesExplicitTimestamp, RowOperation... edits) {
+        WriteTimestamp late = issueTimestamp(CLIENT);
+        ranges.write(setNote(0, issueTimestamp(CLIENT), "later"));
+        WriteTimestamp other =
+                usesExplicitTimestamp ? WriteTimestamp.ofExplicit(ranges.getNowMicros()) : issueTimestamp(OTHER_CLIENT);
+        ranges.write(createCollectionWrite(other, TestWrites.createTagUpdate(STOP, TAGS + 1, "other")));
+        return runEditBatch(late, edits);
+    }
+
+    private Answer runEditBatch(WriteTimestamp timestamp, RowOperation... edits) {
+        return runBatch(createCollectionWrite(timestamp, edits), setDepot(1, timestamp, "batch"));
     }
 
     private static RowOperation createRateUpdate(String key, String value) {
@@ -876,9 +932,9 @@ final class LateWriteTest {
         return new RowOperation.Upsert(List.of(Values.encodeInt(STOP)), false, List.of(), List.of(update), 0);
     }
 
-    private static PartitionWrite createCollectionWrite(WriteTimestamp timestamp, RowOperation edit) {
+    private static PartitionWrite createCollectionWrite(WriteTimestamp timestamp, RowOperation... edits) {
         return new PartitionWrite(
-                TestRange.TABLE_ID, 2, ScriptedRanges.getPartitionKey(0), List.of(edit), timestamp, false);
+                TestRange.TABLE_ID, 2, ScriptedRanges.getPartitionKey(0), List.of(edits), timestamp, false);
     }
 
     private Answer runBatch(PartitionWrite... parts) {

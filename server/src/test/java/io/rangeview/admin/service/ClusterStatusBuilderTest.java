@@ -2,6 +2,7 @@ package io.rangeview.admin.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangeview.admin.ClusterStatus;
 import io.rangeview.admin.ViewState;
@@ -17,6 +18,7 @@ import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.storage.space.DiskLevel;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -297,10 +299,23 @@ class ClusterStatusBuilderTest {
     }
 
     @Test
-    void finalizesAnUpgradeOnlyWhileNoDiskIsStalled() {
+    @ExpectedFailure(message = "[refusal of the finalization]")
+    void refusalOfAFinalizationNamesAFullDisk() {
         var operations = new UpgradeOperations(node, new MetadataAccess(node));
+        activatePreviousFeatureVersion();
+        setDiskState(0, DiskLevel.FULL);
+        node.hungDiskNodeId = 2;
+
+        assertThat(catchThrowable(operations::startFinalization))
+                .hasMessageContaining("the disk of node 127.0.0.2")
+                .extracting(Throwable::getMessage)
+                .asString()
+                .as("refusal of the finalization")
+                .contains("is full");
+    }
+
+    private void activatePreviousFeatureVersion() {
         ClusterMetadata metadata = node.getMetadata();
-        int latestVersion = metadata.features().activeVersion();
         node.metadataOverride = new ClusterMetadata(
                 metadata.version(),
                 metadata.identity(),
@@ -311,9 +326,16 @@ class ClusterStatusBuilderTest {
                 metadata.roles(),
                 metadata.removedNodes(),
                 metadata.unreportedDrift(),
-                FeatureState.createActive(latestVersion - 1),
+                FeatureState.createActive(metadata.features().activeVersion() - 1),
                 metadata.replicaLayout(),
                 null);
+    }
+
+    @Test
+    void finalizesAnUpgradeOnlyWhileNoDiskIsStalled() {
+        var operations = new UpgradeOperations(node, new MetadataAccess(node));
+        int latestVersion = node.getMetadata().features().activeVersion();
+        activatePreviousFeatureVersion();
 
         replaceStatus(3, NodeStatus.ClockState.EXACT, true);
         assertThatThrownBy(operations::startFinalization).hasMessageContaining("the disk of node 127.0.0.3 is stalled");
