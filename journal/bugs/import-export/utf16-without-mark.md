@@ -13,7 +13,10 @@
 **Cost.** A UTF-8 file is refused too, if all its separators and line ends are beside a NUL.
 
 **An incomplete fix.** An independent model tester (streams) imported such a file with `--columns`. One byte of a letter such as U+043B equals a delimiter, which passed the check.
-A file is now also refused if it has a delimiter with the neighbouring bytes of UTF-16 for every tenth line (`CsvDialectTest.refusesUtf16WhoseLettersHaveTheByteOfADelimiter`). A file without a header whose fields all start and end with characters above U+08FF can still pass.
+A file is now also refused if it has a delimiter with the neighbouring bytes of UTF-16 for every tenth line (`CsvDialectTest.refusesUtf16WhoseLettersHaveTheByteOfADelimiter`).
 
 **A regression of the second fix,** which another model tester found: `import` refused an export whose text values held such bytes. The count of delimiters now applies only with `--columns`
 (`CsvDialectTest.keepsAValueThatLooksLikeUtf16BelowAHeader`).
+
+**Open.** A file without a header whose fields all start and end with characters above U+08FF can still pass. From two lines of Chinese in UTF-16LE, `import --columns` stored two garbled rows, rejected three lines and exited with 1.
+`CsvDialectTest.refusesUtf16WithoutAHeaderWhoseFieldsHaveOnlyChineseCharacters` is expected to fail. No further fix was attempted.

@@ -13,4 +13,6 @@ A refused connection needs no credentials.
 
 **Test.** The three `copyWith...` cases of `CopiedClusterTest` failed before.
 
-**Cost.** An old address that drops packets takes two connection timeouts, 4 s. A node without `admin-password` still cannot check an original that uses TLS, as the manual says.
+**Cost.** An old address that drops packets takes two connection timeouts, 4 s. An [unused password file](move-node-refuses-unused-password.md) can cause a refusal.
+
+**Open.** A copy without `admin-password` cannot read the id of an original that uses TLS, and takes it. `CopiedClusterTest.copyWithoutAPasswordFileCannotTakeTheIdOfANodeWithTls` is expected to fail. No fix was attempted.

@@ -10,7 +10,7 @@ count and clear it. But the drift that an operator's own repair or dry run finds
 
 **Fix.** The attempt is undone, because the wrong credit is the lesser bug. Each completed repair of an operator reports and clears all unreported drift, as in 0.4.0.
 
-**Tests.** `RepairTotalsTest.dryRunFindsNoDriftAfterARepairOfTheDriftedView` and `dryRunFindsNoBaseDriftAfterARepairOfOneView`.
+**Tests.** `RepairTotalsTest.dryRunFindsNoDriftAfterARepairOfTheDriftedView` and `dryRunFindsNoBaseDriftAfterARepairOfOneView`; the first failed before. On three processes, both testers' dry runs then exited with 0.
 
 **Failed attempts.**
 

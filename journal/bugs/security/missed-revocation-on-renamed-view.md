@@ -9,4 +9,7 @@
 **Fix.** It stores the roles after that step. The reporting survivor translates the names of its views, by id, to those of the recovered schema. Without that, a survivor that lacks the rename would revoke the moved grant.
 On three processes, the role was then refused.
 
-**Test.** `RecoveryHistoryTest.revocationOnTheNewNameIsApplied` failed before. Its other test guards the translation.
+**Test.** `RecoveryHistoryTest.revocationOnTheNewNameIsApplied` failed before. `survivorWithoutTheRenameDoesNotRevokeTheGrantOnTheView` guards the translation.
+
+**Open,** without an attempt. The stored roles name a view as the recovery did, without its id. So a revocation misses a view that was renamed after the recovery, if the reporting survivor knows it by a third name or has dropped it.
+`RecoveryHistoryTest.revocationIsAppliedToAViewThatWasRenamedSinceTheRecovery` is expected to fail.

@@ -29,7 +29,7 @@ Both have expected failures in `RevocationTest`. These follow from the code:
 
 - Each start of the refusing survivor repeats its revocations, also of a grant that was given again since.
 - Of two missed passwords of one role on two survivors, the first to arrive stays.
-- A revocation can miss the grant on a view that was renamed since the recovery, if the reporting survivor knows that view by another name than the recovery did, or has dropped it.
+- A revocation can miss the grant on a [view that was renamed since the recovery](missed-revocation-on-renamed-view.md), if the reporting survivor knows that view by another name than the recovery did, or has dropped it.
 
 **Failed attempt.** A survivor that was ahead only in its roles adopted the recovery, and submitted a drop of each role that differed from its own. Both tests then passed. But a survivor that returned
 later also dropped a role that had been created since the recovery. And it adopts before the drop commits, so a crash in between would lose the only record of the revocation. Four test cases of the exit and the second recovery failed too.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a node learns of its removal up to 3 s later.
 
-**Limit** (from the code). It sends them once. If no peer stores them in those 3 s, it logs the roles' names and goes on.
+**Open,** without an attempt. It sends them once. If no peer stores them in those 3 s, it logs the roles' names and sets its data aside, and the roles keep their access.
+`OutdatedMetadataRecoveryTest.removedSurvivorRepeatsRevocationsThatAreLostForFiveSeconds` is expected to fail.

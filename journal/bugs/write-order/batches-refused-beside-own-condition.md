@@ -31,7 +31,7 @@ Three nodes shared four cores of a busy machine with the client. Each figure is 
 ## Still open
 
 The batches are refused as before if they conflict with the conditional one: in a list, in a column that both set beside another cell, or with over 16 elements.
-`LateWriteTest.lateBatchSucceedsAfterAConditionalBatchOfItsClientOnTheSameList` is expected to fail.
+`LateWriteTest.lateBatchSucceedsAfterAConditionalBatchOfItsClientOnTheSameList` and `lateBatchSucceedsAfterAConditionalBatchOfItsClientOnASharedColumn` are expected to fail. [Some writes to distinct elements](distinct-elements-refused.md) still conflict too.
 
 **Rejected by reasoning:** counting a part that tests nothing as its client's own write. Let a client issue C, W and Z, where W shares a row with each of the others. Z is applied, and another client's G follows it.
 C's condition then reads G in another partition, and W follows C. So W, Z, G, C is a cycle, and W's partitions show nothing of G, because a conditional batch has no order votes.
