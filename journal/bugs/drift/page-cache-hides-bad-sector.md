@@ -15,3 +15,6 @@ A second restart did not follow within 40 s without writes, so the suspected end
 **Test.** `ReadErrorCheckTest.readsACachedTableFileFromTheDevice` failed before. It needs ext4 or XFS.
 
 **Cost.** After a read error, the check reads cached table files from the device too.
+
+**A regression of the fix,** which another model tester found: a one-node cluster that waited at a bad sector grew by 1 MiB a second. For a direct read into a heap buffer, JDK 25 replaces its cached native buffer
+and does not free it. The check now reads into an aligned buffer of its own (`ReadErrorCheckTest.repeatedChecksRetainNoNativeMemory`).

@@ -10,6 +10,7 @@ import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.range.RangeDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -209,8 +210,10 @@ public final class ReadErrorCheck {
 
         /** Opens {@code file} for each chunk, so that the operator can replace it. */
         private static int readChunkWithOption(Path file, long offset, OpenOption option) throws IOException {
-            try (FileChannel channel = FileChannel.open(file, option)) {
-                return channel.read(ByteBuffer.allocate(CHUNK_BYTES), offset);
+            try (FileChannel channel = FileChannel.open(file, option);
+                    Arena arena = Arena.ofConfined()) {
+                // For a heap buffer, JDK 25 replaces its cached native buffer by an aligned one, and does not free it.
+                return channel.read(arena.allocate(CHUNK_BYTES, CHUNK_BYTES).asByteBuffer(), offset);
             }
         }
 

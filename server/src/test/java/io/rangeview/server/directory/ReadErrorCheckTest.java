@@ -140,6 +140,29 @@ final class ReadErrorCheckTest {
         assertThat(confirmDamageOnLocalDisk(directory.resolve("missing.sst"))).isFalse();
     }
 
+    /** With a heap buffer, the JDK lost 1 MiB of native memory each time that a direct read followed a buffered one. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void repeatedChecksRetainNoNativeMemory(@TempDir Path directory) throws IOException {
+        Path tableFile = Files.write(directory.resolve("000012.sst"), new byte[1 << 20]);
+        Path blobFile = Files.write(directory.resolve("000013.blob"), new byte[1 << 20]);
+        long initialByteCount = getResidentBytesOutsideHeap();
+
+        for (int count = 0; count < 1000; count++) {
+            assertThat(confirmDamageOnLocalDisk(tableFile) || confirmDamageOnLocalDisk(blobFile))
+                    .isFalse();
+        }
+
+        assertThat(getResidentBytesOutsideHeap() - initialByteCount).isLessThan(500 << 20);
+    }
+
+    private static long getResidentBytesOutsideHeap() throws IOException {
+        var status = new Properties();
+        status.load(new StringReader(Files.readString(Path.of("/proc/self/status"))));
+        return (Long.parseLong(status.getProperty("RssAnon").replace(" kB", "")) << 10)
+                - Runtime.getRuntime().totalMemory();
+    }
+
     private static boolean confirmDamageOnLocalDisk(Path file) {
         return new ReadErrorCheck(Path.of("data"), () -> true, () -> false)
                 .confirmDamage(createReadError().markAsReadError(file));
