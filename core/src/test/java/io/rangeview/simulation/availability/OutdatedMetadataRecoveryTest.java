@@ -333,6 +333,67 @@ final class OutdatedMetadataRecoveryTest {
         assertThat(listEffectiveRoles(thirdSurvivor)).isEmpty();
     }
 
+    @Test
+    @ExpectedFailure(message = "[grants after the return of the first survivor]")
+    void returningSurvivorKeepsAGrantThatFollowsTheSecondRecovery() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(READ_GRANT), false)));
+        cluster.runFor(Duration.ofSeconds(2));
+        firstSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        commitCommand(secondSurvivor, new MetadataCommand.RevokePermission("former", READ_GRANT));
+        secondSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, secondSurvivor);
+        startRefusingSurvivor(secondSurvivor);
+        cluster.waitUntil(
+                "the revocation is committed",
+                () -> firstSurvivor.getMetadata().findRole("former").grants().isEmpty());
+        firstSurvivor.getProcess().kill();
+        recoverMetadata(secondSurvivor, firstSurvivor);
+        commitCommand(secondSurvivor, new MetadataCommand.GrantPermission("former", READ_GRANT));
+
+        firstSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(listEffectiveRoles(firstSurvivor).getFirst().grants())
+                .as("grants after the return of the first survivor")
+                .containsExactly(READ_GRANT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[roles after the second recovery]")
+    void secondRecoveryOnALaterMemberKeepsACommittedMissedDrop() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine currentSurvivor = cluster.getMachine(1);
+        dropRoleUnseenBy(firstSurvivor, currentSurvivor);
+        currentSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, currentSurvivor);
+        Machine laterMember = cluster.getCluster().addMachine();
+        laterMember.start();
+        cluster.getCluster().addMachine().start();
+        cluster.runFor(Duration.ofSeconds(10));
+        laterMember.getProcess().kill();
+        startRefusingSurvivor(currentSurvivor);
+        currentSurvivor.retire();
+        cluster.waitUntil(
+                "the drop is committed",
+                () -> firstSurvivor.getMetadata().roles().isEmpty());
+
+        recoverMetadata(laterMember, firstSurvivor);
+
+        assertThat(listEffectiveRoles(firstSurvivor))
+                .as("roles after the second recovery")
+                .isEmpty();
+    }
+
+    private void startRefusingSurvivor(Machine survivor) {
+        survivor.start();
+        assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
+                .hasStackTraceContaining("OutdatedRecoveryException");
+        survivor.crash();
+    }
+
     /** After its second start, the recovered node commits nothing until its disk is confirmed. */
     private void startSurvivorBesideWaitingRecovery(Machine survivor, Machine otherSurvivor) {
         otherSurvivor.getProcess().kill();

@@ -7,6 +7,7 @@ import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,13 +38,27 @@ final class RestartBesideDeathTest {
     }
 
     @Test
-    void waitsWhenANodeReturnsFromACleanStopDuringWhichAnotherDied() {
-        restarted.stop();
-        cluster.runFor(Duration.ofSeconds(30));
-        cluster.writeRows(survivor, 2, 2, 10);
-        dead.getProcess().kill();
-        cluster.runFor(Duration.ofSeconds(30));
+    @ExpectedFailure(message = "[write without the dead node]")
+    void continuesWhenANodeReturnsFromACleanStopDuringWhichAnotherDied() {
+        killNodeDuringCleanStop();
+
+        assertThat(tryWrite()).as("write without the dead node").isTrue();
+        assertThat(cluster.listStoredRows(restarted, Shipments.TABLE)).hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[write without the dead node]")
+    void continuesAfterAPowerLossWithoutOneNode() {
+        cluster.getMachines().forEach(machine -> machine.getProcess().cutPower());
+        survivor.start();
         restarted.start();
+
+        assertThat(tryWrite()).as("write without the dead node").isTrue();
+    }
+
+    @Test
+    void waitsWhenANodeReturnsFromACleanStopDuringWhichAnotherDied() {
+        killNodeDuringCleanStop();
         assertThat(tryWrite()).isFalse();
 
         dead.start();
@@ -113,6 +128,15 @@ final class RestartBesideDeathTest {
         restarted.getProcess().cutPower();
         dead.start();
         assertThat(tryWrite()).as("no voter was excluded").isTrue();
+    }
+
+    private void killNodeDuringCleanStop() {
+        restarted.stop();
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.writeRows(survivor, 2, 2, 10);
+        dead.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(30));
+        restarted.start();
     }
 
     /** The survivor is down from before the copy, so it has neither the write nor a later record of that disk. */
