@@ -27,3 +27,5 @@ In 0.4.0 both continued, if the machine had not rebooted.
 
 **Follow-up.** An independent model tester (operator) pointed out that an upgraded node left the file of 0.4.0 in place, which a rollback with a snapshot from before the upgrade would trust. Each start now deletes it
 (`OldDataVolumeTest.deletesTheDiskProofThatARollbackWouldTrust`).
+
+The wait is an [open bug](restart-beside-dead-node-waits.md).

@@ -14,3 +14,11 @@ and refuses a later request for a row that was still locked. The query layer sta
 **Why it is open.** Without the list, a longer wait would also delay the reads of rows that no batch has locked. It ends with `upgrade --finalize`.
 
 **Tests.** In `RetainedPartitionReadTest`, `laterReadIsRefusedWhileTheBatchIsStalled` has the refusal, and `stalledBatchDoesNotDelayTheReadOfAnotherRowWithoutAKeyList` is expected to fail.
+
+## A snapshot that is lost with its node
+
+`scripts/simulate --scenario dead_node --seed 9603860 --workload archive` failed at 29f830aa. At the node's death, a read of two rows got "The snapshot of this page has expired, or its replica is unreachable". No answer was wrong.
+
+By the code, a CQL client would not have seen this first failure. It is `Unavailable` in a retained snapshot, which `RangeScanner` takes for a lost snapshot, and the page starts again up to twice within its deadline
+(`PartitionIsolationTest.restartsThePageIfItsSnapshotIsLost`). The simulated client calls the layer below, and starts again only after locked rows.
+It is unchanged, so whether a second attempt succeeds in that seed is untested.
