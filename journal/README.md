@@ -129,7 +129,7 @@ describes today's.
 - [The write figures before release 0.1.0](design/speed-before-0.1.0.md)
 - [The figures of commit 2a0f581](design/speed-after-0.1.0.md)
 - [The figures of releases 0.2.0 and 0.3.0](design/speed-before-0.4.0.md)
-- [Release 0.4.0 against 0.3.0, beyond memory](design/speed-before-0.5.0.md)
+- [Release 0.4.0 against 0.3.0](design/speed-before-0.5.0.md)
 - [Shapes other than `nilo`](design/breadth.md)
 - [Threading model and transport](design/threading-model.md)
 - [Changing machines](design/changing-machines.md)

@@ -1,8 +1,8 @@
-# Release 0.4.0 against 0.3.0, beyond memory
+# Release 0.4.0 against 0.3.0
 
 The figures that 0.4.0 was released with. [Performance](../../docs/performance.md) has the method and the current ones.
 
-The nodes share a [cgroup](../../docs/benchmark.md#more-data-than-memory) of 7.5 GiB, page cache included, and hold 40 GB of rows, replicas included. **Each rate lasted one minute,** and the peak 15 s.
+Beyond memory, the nodes share a [cgroup](../../docs/benchmark.md#more-data-than-memory) of 7.5 GiB, page cache included, and hold 40 GB of rows, replicas included. **Each rate lasted one minute,** and the peak 15 s.
 
 ```sh
 scripts/benchmark --server-cpus 0-11 --client-cpus 12-21 --cgroup /sys/fs/cgroup/rangeview --memory 1g --rows 1850000 \
@@ -29,3 +29,5 @@ scripts/benchmark --server-cpus 0-11 --client-cpus 12-21 --cgroup /sys/fs/cgroup
   so it neither shows nor excludes a regression.
 - Overload expands the heap, which shrinks the row cache. In that run, **32,000 offered writes/s left a throughput of 11,500.**
 - The data directories ended at 56 GB, against 53 GB for 0.3.0, which took fewer writes. That is **1.4** times the live size, with the change log and the Raft log. The target is 1.3 without the change log.
+
+In memory, at 40,000 writes/s, 0.4.0 (620b5bea) had a write p99 of 15.1, 16.5 and 13.6 ms for 203, 207 and 206 µs of CPU time a write. Release 0.3.0 had 22.6, 18.6 and 22.8 ms for 208, 189 and 204 µs.

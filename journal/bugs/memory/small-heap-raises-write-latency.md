@@ -17,7 +17,21 @@
 | Row cache misses a second | 5,450; 4,769; 5,289 | 5,216; 5,105; 4,849 |
 | Disk reads, MB/s | 208; 169; 182 | 192; 204; 206 |
 
-Inferred: the long-lived objects now keep the heap near the fixed `InitiatingHeapOccupancyPercent` of 70 in `MemoryBudget`, so G1 marks far more often.
-The likeliest addition is `KeyChangeLog` (9a1f6435), which keeps 8 MiB on each node for [paged reads of several view partitions](../paging/row-moving-between-partitions.md). No budget counts it. The commits were not bisected.
+The live heap has grown by 6 to 10 MiB, and class histograms attribute that to `KeyChangeLog` (9a1f6435): 127 chunks of 64 KiB on each node. No other class grew by 0.1 MiB.
+It serves [paged reads of several view partitions](../paging/row-moving-between-partitions.md), but every view move fills it, and the heap's size was not adjusted for it.
+
+The histograms are from a second setup: six nodes of `1g` with 200,000 rows and no memory limit, at 20,000 writes/s. Each column is one run, and that of 0.4.0 had a contended host.
+
+| | 0.4.0 | 6a585cc1 | With `--jvm-option=-XX:InitiatingHeapOccupancyPercent=80` |
+| --- | --- | --- | --- |
+| Live heap of three nodes, MiB | 158; 157; 157 | 164; 167; 164 | 163; 164; 163 |
+| Marking cycles of six nodes in 20 s | 5 | 12 | 1 |
+| Their pauses of all kinds | 286 | 330 | 292 |
+
+**Inferred, not measured:** that these 8 MiB cause the higher p99. `MemoryBudget` starts marking at 70% of the initial heap of 288 MiB, which is 202 MiB, so they take about a fifth of the space
+that garbage may fill between two cycles, and more if the live heap is larger beyond memory. The commits were not bisected, and no build ran without the log.
+Nodes of `4g` with their data in memory are as fast as with 0.4.0.
+
+**Left to try,** beyond memory: a threshold of 80, or a log outside the heap. With 80, one node expanded its heap to 328 MiB, which shrinks the row cache.
 
 **A wrong guess:** that a smaller row cache causes more disk reads.
