@@ -14,6 +14,7 @@ import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.request.RequestException;
+import io.rangeview.testing.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
@@ -31,6 +32,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports a view from one node process, while its rows move, or every later page of the view is told to start again. */
 class BusyViewExportIT {
@@ -111,6 +114,32 @@ class BusyViewExportIT {
                         .isEqualTo(expectedLines);
                 scansView = true;
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stop NOT IN ()", "weight IN (1.0, 2) AND weight IN (1.00, 2)"})
+    @ExpectedFailure(message = "[lines from the base table]")
+    void baseTableScanReturnsTheRowsOfARareFilter(String filter, @TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.startCluster("rare-filter-export", 1, 2);
+                CqlSession openSession = CqlSessions.openSession(
+                        List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null)) {
+            session = openSession;
+            session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy'}");
+            session.execute("CREATE TABLE k.loads (weight decimal PRIMARY KEY, stop int, depot int)");
+            session.execute("CREATE MATERIALIZED VIEW k.by_depot AS SELECT * FROM k.loads WHERE depot IS NOT NULL AND "
+                    + filter + " PRIMARY KEY (depot, weight)");
+            for (String weight : List.of("1.0", "2")) {
+                session.execute("INSERT INTO k.loads (weight, stop, depot) VALUES (" + weight + ", 1, 7)");
+            }
+            awaitView("by_depot");
+            List<String> expectedLines = exportView("by_depot", directory.resolve("expected.csv"), false, _ -> null);
+            assertThat(expectedLines).hasSizeGreaterThan(1);
+            scansView = false;
+
+            assertThat(exportView("by_depot", directory.resolve("actual.csv"), false, _ -> null))
+                    .as("lines from the base table")
+                    .isEqualTo(expectedLines);
         }
     }
 
