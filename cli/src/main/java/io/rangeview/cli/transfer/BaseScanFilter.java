@@ -136,9 +136,10 @@ final class BaseScanFilter {
             case CONTAINS_KEY -> ((MapType) type).getKeyType();
             default -> type;
         };
-        List<byte[]> operands = evaluateOperands(session, operandType, listOperands(relation));
-        // No row matches an empty list, and a table that was empty has none that the export must include.
-        Operator operator = operands.isEmpty() ? Operator.IN : relation.operator();
+        List<Expression> expressions = listOperands(relation);
+        List<byte[]> operands = evaluateOperands(session, operandType, expressions);
+        // A table that was empty gives no values, and has no row that the export must include. No row matches IN ().
+        Operator operator = operands.size() < expressions.size() ? Operator.IN : relation.operator();
         return new BoundFilter(columns, new ColumnFilter(0, ValueTypes.convertType(type), operator, operands));
     }
 

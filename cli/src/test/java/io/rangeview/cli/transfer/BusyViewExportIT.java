@@ -32,8 +32,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports a view from one node process, while its rows move, or every later page of the view is told to start again. */
 class BusyViewExportIT {
@@ -117,10 +115,18 @@ class BusyViewExportIT {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"stop NOT IN ()", "weight IN (1.0, 2) AND weight IN (1.00, 2)"})
+    @Test
+    void baseTableScanAppliesAnEmptyNotIn(@TempDir Path directory) throws Exception {
+        assertBaseTableScanReturnsViewRows("stop NOT IN ()", directory);
+    }
+
+    @Test
     @ExpectedFailure(message = "[lines from the base table]")
-    void baseTableScanReturnsTheRowsOfARareFilter(String filter, @TempDir Path directory) throws Exception {
+    void baseTableScanAppliesTwoRestrictionsOfADecimalKey(@TempDir Path directory) throws Exception {
+        assertBaseTableScanReturnsViewRows("weight IN (1.0, 2) AND weight IN (1.00, 2)", directory);
+    }
+
+    private void assertBaseTableScanReturnsViewRows(String filter, Path directory) throws Exception {
         try (ProcessCluster cluster = ProcessCluster.startCluster("rare-filter-export", 1, 2);
                 CqlSession openSession = CqlSessions.openSession(
                         List.of(cluster.getNode(1).getCqlAddress()), null, ProcessCluster.TIMEOUT, null)) {
