@@ -22,3 +22,6 @@ In a paired run of 100 s on two cores, the slowest write took 1,815 ms before, w
 **Cost.** The narrowings take as much CPU time as before. A backlog of seconds still delays writes, which limits the pinned memory.
 
 **Rejected without a run.** A fixed limit, or the background workers: under saturation, retired buffers would accumulate on the heap.
+
+**Still open with small rows.** Another model tester sent 8,000 writes/s of 100 bytes and about 100 first pages a second to a node with four cores of a busy machine. Writes stalled for 0.6 to 1.9 s in three of four runs,
+and one run had 96 timeouts and 33 `Overloaded`. With 35 pages a second, and with 0.4.0, the slowest write took about 0.05 s. The likely cause is that the doubling soon removes the limit, and each narrowing walks more versions.

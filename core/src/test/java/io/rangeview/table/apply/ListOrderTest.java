@@ -89,6 +89,18 @@ class ListOrderTest {
         assertThat(readList()).isEqualTo("[a,b,c,d,f]");
     }
 
+    /** A refusal of the assignment would be right too. */
+    @Test
+    @ExpectedFailure(message = "[list after the late assignment]")
+    void lateAssignmentKeepsNoValueThatAnotherClientHasRemovedSince() {
+        write(2, "append e");
+        writeAsOther("remove d");
+
+        Kind refusal = write(1, "assign d");
+
+        assertThat(readList()).as("list after the late assignment").isEqualTo(refusal == null ? "[e]" : "[a,b,c,e]");
+    }
+
     @Test
     void appendThatMayBeDelayedOrOfAnotherHostBehindTheAddressIsRefused() {
         write(2, "append d");
