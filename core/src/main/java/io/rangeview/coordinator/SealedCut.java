@@ -87,7 +87,9 @@ record SealedCut(
     @Override
     public CompletableFuture<Optional<List<ViewKeyChange>>> listChangesOfRemovedRows(
             RetainedCut earlierCut, List<Long> removedRowIds) {
-        int maxResultBytes = UNRESERVED_CHANGE_BYTES / snapshots.members().size();
+        // The cut of an isolated node can have no snapshot. It then lacks ranges, and runs no query.
+        int maxResultBytes =
+                UNRESERVED_CHANGE_BYTES / Math.max(1, snapshots.members().size());
         return queryHistory(
                 earlierCut,
                 Long.MAX_VALUE,
