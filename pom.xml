@@ -4,7 +4,7 @@
 
   <groupId>io.rangeview</groupId>
   <artifactId>rangeview</artifactId>
-  <version>0.5.0-SNAPSHOT</version>
+  <version>0.6.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Rangeview</name>
   <description>A replicated table store whose secondary views stay exact through failures</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.rangeview</groupId>
     <artifactId>rangeview</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
 
   <artifactId>rangeview-server</artifactId>

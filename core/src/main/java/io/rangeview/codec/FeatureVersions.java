@@ -16,7 +16,10 @@ public record FeatureVersions(int oldest, int latest) implements Encodable {
     /** Release 0.5.0. It corrects rules of apply, and adds the messages and records that those rules need. */
     public static final int CORRECTED_APPLY = 7;
 
-    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, CORRECTED_APPLY);
+    /** Release 0.6.0. It adds the messages, records and rules of apply of the new data path and of recovery from two failures. */
+    public static final int DATA_PATH = 8;
+
+    public static final FeatureVersions SUPPORTED = new FeatureVersions(FIRST, DATA_PATH);
 
     public static FeatureVersions readFrom(ByteReader reader) {
         return new FeatureVersions(reader.readVarInt(), reader.readVarInt());

@@ -18,10 +18,12 @@ public enum EntryFormat {
     /** Release 0.4.0. As format 5, with increments of counters. */
     FORMAT_6,
     /** Release 0.5.0. */
-    FORMAT_7;
+    FORMAT_7,
+    /** Release 0.6.0. */
+    FORMAT_8;
 
     /** The latest format. A leader replaces it with that of the active feature version. */
-    public static final EntryFormat CURRENT = FORMAT_7;
+    public static final EntryFormat CURRENT = FORMAT_8;
 
     private static final int TAG_BIT_COUNT = 5;
 
@@ -34,6 +36,7 @@ public enum EntryFormat {
             case 2 -> FORMAT_5;
             case 3 -> FORMAT_6;
             case 4 -> FORMAT_7;
+            case 5 -> FORMAT_8;
             default -> throw new DecodingException("unknown entry format ordinal " + ordinal);
         };
     }
@@ -44,6 +47,7 @@ public enum EntryFormat {
             case 5 -> FORMAT_5;
             case 6 -> FORMAT_6;
             case 7 -> FORMAT_7;
+            case 8 -> FORMAT_8;
             default -> throw new IllegalArgumentException("no entry format for featureVersion " + featureVersion);
         };
     }
