@@ -33,6 +33,9 @@ public interface CheckpointSource {
     /** Returns the deleted key ranges, ascending and disjoint. */
     List<KeyRange> listRangeDeletions(Family family);
 
-    /** Iterates in ascending order over the changed records in {@code keys} that no range deletion has replaced. */
+    /**
+     * Iterates in ascending order over the changed records in {@code keys} that no range deletion has replaced. All keys are below {@link
+     * RangeBounds#getEndOfKeys}. A tier may open many cursors, and over the same keys again, so opening one must cost only a seek.
+     */
     RecordCursor openChangedRecords(Family family, KeyRange keys);
 }

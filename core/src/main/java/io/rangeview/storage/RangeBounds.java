@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record RangeBounds(long firstToken, long lastToken) {
+    public static final RangeBounds ALL_TOKENS = new RangeBounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
     /** Starts the keys of a staged snapshot, which follow those of all tables. */
     public static final byte STAGING_TAG = (byte) 0x80;
 
