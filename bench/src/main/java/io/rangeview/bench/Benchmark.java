@@ -10,6 +10,8 @@ import io.rangeview.bench.report.BenchmarkReport.Measurement;
 import io.rangeview.bench.report.BenchmarkReport.Minute;
 import io.rangeview.bench.report.CpuMeter;
 import io.rangeview.bench.report.CpuUsage;
+import io.rangeview.bench.report.DiskMeter;
+import io.rangeview.bench.report.DiskUsage;
 import io.rangeview.bench.report.Rate;
 import io.rangeview.bench.report.ReportFormatter;
 import io.rangeview.bench.report.ReportMerger;
@@ -47,6 +49,7 @@ public final class Benchmark {
     private final StatisticsWindow progressWindow;
     private final StatisticsWindow minuteWindow;
     private final @Nullable TimelineFile timeline;
+    private final @Nullable DiskMeter diskMeter;
 
     private Benchmark(
             BenchmarkOptions options,
@@ -64,6 +67,8 @@ public final class Benchmark {
         this.minuteWindow = workload.openStatisticsWindow();
         Path timelinePath = options.run().timelineFile();
         this.timeline = timelinePath == null ? null : new TimelineFile(timelinePath);
+        Path deviceDirectory = options.deviceDirectory();
+        this.diskMeter = deviceDirectory == null ? null : new DiskMeter(deviceDirectory);
     }
 
     /**
@@ -209,10 +214,12 @@ public final class Benchmark {
         StatisticsWindow latencyWindow = workload.openStatisticsWindow();
         CpuMeter serverMeter = new CpuMeter(servers);
         CpuMeter clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
+        takeDiskUsage();
         List<Minute> minutes = observePhase("measure", duration);
         Statistics throughput = throughputWindow.takeStatistics();
         CpuUsage serverCpu = serverMeter.takeUsage(throughput);
         CpuUsage clientCpu = clientMeter.takeUsage(throughput);
+        DiskUsage diskUsage = takeDiskUsage();
         // Asked under load, because a replica that cannot keep up catches up once the load ends.
         Integer staleReplicaCount = share.clientIndex() == 0
                 ? ViewReplicaStatus.countStaleReplicas(
@@ -229,8 +236,13 @@ public final class Benchmark {
                 minutes,
                 serverCpu,
                 clientCpu,
+                diskUsage,
                 staleReplicaCount,
                 List.of());
+    }
+
+    private @Nullable DiskUsage takeDiskUsage() {
+        return diskMeter == null ? null : diskMeter.takeUsage();
     }
 
     /** Reports progress for {@code duration} or until the stop file exists, and returns the statistics of each whole minute of it. */

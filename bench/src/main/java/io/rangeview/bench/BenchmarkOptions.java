@@ -5,8 +5,10 @@ import io.rangeview.bench.history.WorkloadOptions;
 import io.rangeview.bench.report.Rate;
 import io.rangeview.bench.workload.ConnectionOptions;
 import io.rangeview.bench.workload.RunOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One benchmark run: a load, a measurement for each rate, and a final check.
@@ -18,6 +20,7 @@ import java.util.List;
  * @param manifestPagePercents as {@code durations}, the share of the pages that also select the manifest
  * @param lagSampleCount the number of lag probes to aim for in each measurement
  * @param serverPids the local processes whose CPU time is measured; may be empty
+ * @param deviceDirectory the sysfs directory of the local block device whose traffic is measured, if any
  */
 public record BenchmarkOptions(
         ConnectionOptions connection,
@@ -31,7 +34,8 @@ public record BenchmarkOptions(
         List<Integer> manifestPagePercents,
         int lagSampleCount,
         boolean isSerialReadEnabled,
-        List<Long> serverPids) {
+        List<Long> serverPids,
+        @Nullable Path deviceDirectory) {
 
     public BenchmarkOptions {
         rates = List.copyOf(rates);

@@ -122,7 +122,7 @@ class ClientShareTest {
         var violations = new ViolationCollector(null);
         violations.reportViolation(ViolationKind.STALE_ROW, "example");
         var measurement = new BenchmarkReport.Measurement(
-                null, 1, 0, window.takeStatistics(), List.of(), null, null, null, List.of());
+                null, 1, 0, window.takeStatistics(), List.of(), null, null, null, null, List.of());
         return ReportFormatter.parseJson(ReportFormatter.formatJson(new BenchmarkReport(
                 RecordFixture.OPTIONS, 1, 1, 0, List.of(measurement), null, violations.getViolations())));
     }

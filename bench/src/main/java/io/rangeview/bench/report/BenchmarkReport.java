@@ -41,6 +41,7 @@ public record BenchmarkReport(
      * @param targetWritesPerSecond null for a closed loop
      * @param minutes one entry for each whole minute
      * @param serverCpu null without process ids, or if a process exited
+     * @param diskUsage null without a device
      * @param staleViewReplicaCount those that could not serve reads at the end; null if the server does not report it
      */
     public record Measurement(
@@ -51,6 +52,7 @@ public record BenchmarkReport(
             List<Minute> minutes,
             @Nullable CpuUsage serverCpu,
             @Nullable CpuUsage clientCpu,
+            @Nullable DiskUsage diskUsage,
             @Nullable Integer staleViewReplicaCount,
             List<String> exceededLimits) {
 
@@ -81,6 +83,7 @@ public record BenchmarkReport(
                     minutes,
                     serverCpu,
                     clientCpu,
+                    diskUsage,
                     staleViewReplicaCount,
                     limits);
         }

@@ -134,6 +134,7 @@ public final class ReportFormatter {
         appendErrors(statistics);
         appendCpuUsage("server CPU", measurement.serverCpu());
         appendCpuUsage("client CPU", measurement.clientCpu());
+        appendDiskUsage(measurement.diskUsage(), statistics);
         appendMinutes(measurement.minutes());
         appendLine("service limits", formatLimits(measurement.exceededLimits()));
     }
@@ -212,6 +213,19 @@ public final class ReportFormatter {
                             usage.microsPerWrite(),
                             usage.writesPerCoreSecond(),
                             usage.coresUsed()));
+        }
+    }
+
+    private void appendDiskUsage(@Nullable DiskUsage usage, Statistics statistics) {
+        if (usage != null && statistics.acknowledgedWriteCount() > 0) {
+            appendLine(
+                    "disk",
+                    String.format(
+                            Locale.ROOT,
+                            "%,.1f KB read and %,.1f KB written per write, %,.0f MB/s",
+                            usage.readBytes() / 1e3 / statistics.acknowledgedWriteCount(),
+                            usage.writtenBytes() / 1e3 / statistics.acknowledgedWriteCount(),
+                            (usage.readBytes() + usage.writtenBytes()) / 1e6 / statistics.elapsedSeconds()));
         }
     }
 

@@ -76,6 +76,7 @@ public final class ReportMerger {
                 addByIndex(left.minutes(), right.minutes(), ReportMerger::addMinutes),
                 addCpuUsages(left.serverCpu(), right.serverCpu(), statistics),
                 addCpuUsages(left.clientCpu(), right.clientCpu(), statistics),
+                addDiskUsages(left.diskUsage(), right.diskUsage()),
                 left.staleViewReplicaCount(), // Only the first client asks.
                 List.of());
     }
@@ -110,6 +111,10 @@ public final class ReportMerger {
         }
         double cpuSeconds = (left == null ? 0 : left.cpuSeconds()) + (right == null ? 0 : right.cpuSeconds());
         return CpuUsage.of(cpuSeconds, statistics);
+    }
+
+    private static @Nullable DiskUsage addDiskUsages(@Nullable DiskUsage left, @Nullable DiskUsage right) {
+        return left == null ? right : right == null ? left : left.addUsage(right);
     }
 
     /** A check that one client skipped is incomplete. */

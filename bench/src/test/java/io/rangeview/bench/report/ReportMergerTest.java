@@ -62,7 +62,8 @@ final class ReportMergerTest {
                 .mapToObj(ReportMergerTest::createMinute)
                 .toList();
         Statistics statistics = createMinute(1).statistics();
-        var measurement = new Measurement(100, 1, 0, statistics, minutes, null, null, staleReplicaCount, List.of());
+        var measurement =
+                new Measurement(100, 1, 0, statistics, minutes, null, null, null, staleReplicaCount, List.of());
         var workload = new WorkloadOptions("freight", Profile.PROJECTED, 1_000, 1, false);
         return new BenchmarkReport(
                 workload, 1, 1, 0, List.of(measurement), null, new Violations(0, new TreeMap<>(), List.of()));

@@ -144,6 +144,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path timelineFile;
 
+    @Option(
+            names = "--disk-device",
+            paramLabel = "NAME",
+            description = "The local block device whose traffic is reported, such as nvme0n1 (Linux).")
+    @Nullable
+    String diskDevice;
+
     @Option(names = "--stop-file", paramLabel = "FILE", description = "End the measurement early once FILE exists.")
     @Nullable
     Path stopFile;
@@ -231,6 +238,7 @@ public final class BenchCommand implements Callable<Integer> {
                 manifestPagePercents,
                 lagSampleCount,
                 isSerialReadEnabled,
-                target.getServerPids());
+                target.getServerPids(),
+                diskDevice == null ? null : Path.of("/sys/class/block", diskDevice));
     }
 }
