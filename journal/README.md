@@ -124,6 +124,7 @@ describes today's.
 ### Speed and scale
 
 - [Where the main job's time goes](design/main-job-profile.md)
+- [The main job on 60 machines](design/sixty-machines.md)
 - [The baseline](design/baseline.md)
 - [Speed of the write path](design/speed.md)
 - [The write figures before release 0.1.0](design/speed-before-0.1.0.md)
