@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +34,7 @@ final class StoredDataFixtureTest {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4", "format-5"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5", "format-6"})
     void latestWritesAreOnlyInTheLogs(String fixtureName) throws Exception {
         extractArchive(fixtureName);
 
@@ -69,9 +68,10 @@ final class StoredDataFixtureTest {
                         && !finishedBatches.contains(batch));
     }
 
-    @Test
-    void aMajorityHasPreparedAPartThatNoReplicaHasFinished() throws Exception {
-        extractArchive("format-5-interrupted");
+    @ParameterizedTest
+    @ValueSource(strings = {"format-5", "format-6"})
+    void aMajorityHasPreparedAPartThatNoReplicaHasFinished(String fixtureName) throws Exception {
+        extractArchive(fixtureName + "-interrupted");
         List<PartId> preparedParts = new ArrayList<>();
         Set<PartId> finishedParts = new HashSet<>();
 

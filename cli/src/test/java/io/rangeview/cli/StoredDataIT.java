@@ -26,7 +26,7 @@ class StoredDataIT {
     static final Path LOCK_FILE = Path.of("/tmp/rangeview-stored-data.lock");
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5"})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6"})
     void servesAllRecordedDataAndAcceptsNewWrites(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -39,7 +39,7 @@ class StoredDataIT {
 
             var client = cluster.createClient();
             // The clusters of earlier formats finalize by themselves.
-            if (fixtureName.equals("format-5")) {
+            if (fixtureName.compareTo("format-5") >= 0) {
                 runAsAdmin(cluster, "upgrade", "--finalize").assertSuccess();
             }
             cluster.waitUntil(
@@ -69,7 +69,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4", "format-5"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5", "format-6"})
     void restoresTheRecordedBackup(String fixtureName) throws Exception {
         String archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz").toString();
         try (var cluster = ProcessCluster.startCluster("stored-backup", 1, 2, ProcessCluster.REQUIRE_CREDENTIALS)) {
@@ -91,7 +91,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4", "format-5"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5", "format-6"})
     void continuesTheRecordedBackup(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + ".tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -111,7 +111,7 @@ class StoredDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "format-4", "format-5"})
+    @ValueSource(strings = {"format-3", "format-4", "format-5", "format-6"})
     void finishesAnInterruptedDeleteAndInterruptedBatches(String fixtureName) throws Exception {
         Path archive = RESOURCE_DIRECTORY.resolve(fixtureName + "-interrupted.tar.gz");
         try (var lockChannel = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -20,7 +20,7 @@ class StoredFeatureIT {
     private static final Path LOCATION = Path.of("/tmp/rangeview-stored-archive");
 
     @ParameterizedTest
-    @ValueSource(strings = "format-5")
+    @ValueSource(strings = {"format-5", "format-6"})
     void continuesIndexesCountersStreamsAndTheArchive(String fixtureName) throws Exception {
         Path fixture = StoredDataIT.RESOURCE_DIRECTORY.resolve(fixtureName + "-features.tar.gz");
         try (var lockChannel =
