@@ -20,10 +20,9 @@ public final class DeduplicatedWrites {
     DeduplicatedWrites(WriteSet writes, BlobFiles files) {
         this.writes = writes;
         this.files = files;
-        List<WriteSet.Operation> operations = writes.getOperations();
-        for (int index = 0; index < operations.size(); index++) {
-            if (operations.get(index) instanceof WriteSet.Put put && put.family() == Family.LARGE_CELLS) {
-                findDuplicate(index, put);
+        for (int index = 0; index < writes.getOperationCount(); index++) {
+            if (writes.getFamily(index) == Family.LARGE_CELLS && writes.getKind(index) == WriteSet.Kind.PUT) {
+                findDuplicate(index, writes.shareValue(index));
             }
         }
     }
@@ -44,14 +43,14 @@ public final class DeduplicatedWrites {
         return result;
     }
 
-    private void findDuplicate(int operationIndex, WriteSet.Put put) {
-        if (BlobStore.isReference(put.family(), put.value())) {
+    private void findDuplicate(int operationIndex, byte[] value) {
+        if (BlobStore.isReference(Family.LARGE_CELLS, value)) {
             throw new IllegalArgumentException(
-                    "a large cell of " + put.value().length + " bytes has the encoding of a blob reference");
+                    "a large cell of " + value.length + " bytes has the encoding of a blob reference");
         }
         DuplicateIndex index = files.getDuplicateIndex();
         if (index.isEnabled()) {
-            BlobReference reference = index.findRecord(put.value(), Checksums.computeCrc32c(put.value()));
+            BlobReference reference = index.findRecord(value, Checksums.computeCrc32c(value));
             if (reference != null) {
                 duplicates.add(new Duplicate(operationIndex, reference));
             }

@@ -86,8 +86,8 @@ final class WriteBuffer {
         long stamp = lock.writeLock();
         try {
             lastSequence++;
-            for (WriteSet.Operation operation : writes.getOperations()) {
-                switch (operation) {
+            for (int index = 0; index < writes.getOperationCount(); index++) {
+                switch (writes.copyOperation(index)) {
                     case WriteSet.Put put -> putVersion(put.family(), put.key(), put.value());
                     case WriteSet.Delete delete -> putVersion(delete.family(), delete.key(), null);
                     case WriteSet.DeleteRange range -> deleteRange(range);

@@ -49,10 +49,11 @@ public final class ShortLivedValues {
         if (selectedIds.isEmpty()) {
             return;
         }
-        for (WriteSet.Operation operation : writes.getOperations()) {
-            if (operation.family() != Family.LARGE_CELLS) {
+        for (int index = 0; index < writes.getOperationCount(); index++) {
+            if (writes.getFamily(index) != Family.LARGE_CELLS) {
                 continue;
             }
+            WriteSet.Operation operation = writes.copyOperation(index);
             if (operation instanceof WriteSet.Put put && selectedIds.contains(RowKeys.getTableId(put.key()))) {
                 replaceValue(put.key(), put.value(), nowNanos);
             } else if (operation instanceof WriteSet.Delete delete

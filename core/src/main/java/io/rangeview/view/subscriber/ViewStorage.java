@@ -141,10 +141,10 @@ public final class ViewStorage {
         try {
             WriteSet writes = planner.get();
             store.write(writes);
-            for (WriteSet.Operation operation : writes.getOperations()) {
-                if (operation instanceof WriteSet.Put put
-                        && put.family() == Family.LARGE_CELLS
-                        && LargeCellKeys.isHashedKey(put.key())) {
+            for (int index = 0; index < writes.getOperationCount(); index++) {
+                if (writes.getFamily(index) == Family.LARGE_CELLS
+                        && writes.getKind(index) == WriteSet.Kind.PUT
+                        && LargeCellKeys.isHashedKey(writes.copyKey(index))) {
                     hashedCellWriteCount.incrementAndGet();
                 }
             }
