@@ -367,7 +367,7 @@ public final class ChainVerifier {
                     unscannedChain = null;
                     isSurvivorScanRunning = true;
                     new SelfCheck(environment, replica.getStore(), replica.getMember(), this::handleSurvivorScan)
-                            .startCheck(true);
+                            .startSurvivorScan();
                 }
             });
         }

@@ -1,6 +1,8 @@
 package io.rangeview.table.replica;
 
 import io.rangeview.flow.MaintenancePriority;
+import io.rangeview.runtime.Urgency;
+import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.Store;
 import io.rangeview.table.drift.DamagedTables;
 import io.rangeview.table.drift.StaleCheckpoint;
@@ -24,6 +26,7 @@ final class SelfCheck {
     private final Set<Integer> damagedTableIds = new TreeSet<>();
 
     private boolean hasImageGap;
+    private boolean isSurvivorScan;
 
     record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap) {}
 
@@ -37,14 +40,32 @@ final class SelfCheck {
 
     /** Without {@code isScanRequired}, it only loads the state. */
     void startCheck(boolean isScanRequired) {
-        member.getBarrier().submitExclusively(environment.runtime().backgroundWorkers(), this::openScan, opened -> {
+        member.getBarrier().submitExclusively(getWorkers(), this::openScan, opened -> {
             RangeScan scan = opened.value() == null ? null : opened.value().orElse(null);
             if (scan != null) {
-                continueScan(scan, isScanRequired);
+                continueScan(isSurvivorScan ? scan.skipLargeCells() : scan, isScanRequired);
             } else if (!member.isClosed()) {
                 callback.accept(null);
             }
         });
+    }
+
+    /**
+     * Starts the scan of a sole survivor. All views wait for it, so it is not paced, runs on the foreground workers, and reads neither
+     * large cells nor image logs.
+     *
+     * <p>Invariant: that hides no wrong view delta. A row's record holds the hash of each of its large cells, so the table's digest covers
+     * them, and whatever loads such a cell compares it with that hash.
+     */
+    void startSurvivorScan() {
+        isSurvivorScan = true;
+        startCheck(true);
+    }
+
+    private WorkerPool getWorkers() {
+        return isSurvivorScan
+                ? environment.runtime().foregroundWorkers().withUrgency(Urgency.LOW)
+                : environment.runtime().backgroundWorkers();
     }
 
     private CheckedRead<Optional<RangeScan>> openScan() {
@@ -57,15 +78,15 @@ final class SelfCheck {
     private void continueScan(RangeScan scan, boolean hasMoreRows) {
         if (hasMoreRows && !member.isClosed()) {
             long startBytes = scan.getScannedBytes();
-            environment
-                    .runtime()
-                    .backgroundWorkers()
+            MaintenancePriority priority =
+                    isSurvivorScan ? MaintenancePriority.UNPACED_COPY : MaintenancePriority.RESTORE;
+            getWorkers()
                     .submit(
                             () -> scanChunk(scan),
                             hasMore -> environment
                                     .maintenanceBudget()
                                     .paceRead(
-                                            MaintenancePriority.RESTORE,
+                                            priority,
                                             scan.getScannedBytes() - startBytes,
                                             0,
                                             () -> continueScan(scan, hasMore)));
@@ -84,7 +105,7 @@ final class SelfCheck {
             damagedTableIds.add(scan.skipTable());
             return true;
         }
-        if (!hasMore) {
+        if (!hasMore && !isSurvivorScan) {
             hasImageGap = !Boolean.FALSE.equals(
                     CheckedRead.run(() -> findImageGap(scan)).value());
         }
