@@ -83,7 +83,7 @@ public final class RaftHost {
         availability = new NodeAvailability(transport, options.getExclusionTicks());
         suspensionDetector = new SuspensionDetector(runtime.clock()::getMonotonicNanos, this::handleSuspension);
         outbox = new Outbox(transport, audit, suspensionDetector, stallDetector, () -> recoveryFence.getEpoch());
-        scheduler = new TurnScheduler(runtime.loop(), raftLog, outbox, audit);
+        scheduler = new TurnScheduler(runtime, raftLog, outbox, audit);
         entryBudget = new EntryBudget(runtime, raftLog);
         context = new HostContext(
                 runtime,

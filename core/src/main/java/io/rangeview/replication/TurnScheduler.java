@@ -3,7 +3,8 @@ package io.rangeview.replication;
 import io.rangeview.raft.SyncPoint;
 import io.rangeview.replication.audit.DiskAudit;
 import io.rangeview.runtime.CoalescedTask;
-import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Stage;
 import io.rangeview.storage.log.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.List;
 final class TurnScheduler {
     private record PendingSync(HostedGroup group, SyncPoint point) {}
 
-    private final EventLoop loop;
+    private final ShardRuntime runtime;
     private final RaftLog raftLog;
     private final Outbox outbox;
     private final DiskAudit audit;
@@ -28,12 +29,12 @@ final class TurnScheduler {
     private int unfinishedSyncCount;
     private boolean areCommitsDue;
 
-    TurnScheduler(EventLoop loop, RaftLog raftLog, Outbox outbox, DiskAudit audit) {
-        this.loop = loop;
+    TurnScheduler(ShardRuntime runtime, RaftLog raftLog, Outbox outbox, DiskAudit audit) {
+        this.runtime = runtime;
         this.raftLog = raftLog;
         this.outbox = outbox;
         this.audit = audit;
-        turnTask = new CoalescedTask(loop, this::runTurn);
+        turnTask = new CoalescedTask(runtime.loop(), this::runTurn);
     }
 
     /** Adds a group that is not scheduled yet. */
@@ -77,11 +78,13 @@ final class TurnScheduler {
         areCommitsDue = false;
         if (!pendingSyncs.isEmpty()) {
             unfinishedSyncCount++;
-            raftLog.requestSync(loop, () -> handleSync(pendingSyncs));
+            long requestNanos = runtime.getNowNanos();
+            raftLog.requestSync(runtime.loop(), () -> handleSync(pendingSyncs, requestNanos));
         }
     }
 
-    private void handleSync(List<PendingSync> pendingSyncs) {
+    private void handleSync(List<PendingSync> pendingSyncs, long requestNanos) {
+        runtime.loop().recordStage(Stage.LOG_SYNC, runtime.getNowNanos() - requestNanos);
         unfinishedSyncCount--;
         requestTurnWithCommits();
         audit.handleSync(); // First, so that the acknowledgements carry the count of their own sync.

@@ -14,12 +14,14 @@ import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.protocol.CqlServer;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.InternodeServer;
 import io.rangeview.transport.netty.TrafficFilter;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,7 @@ final class AdministeredNodeAdapter implements AdministeredNode {
     private final Supplier<CompletableFuture<NodeStatus>> localStatusSupplier;
     private final StatusExchange statusExchange;
     private final InternodeServer internodeServer;
+    private final List<StageTimes> stageTimes;
     private volatile @Nullable CqlServer cqlServer;
 
     AdministeredNodeAdapter(
@@ -44,7 +47,9 @@ final class AdministeredNodeAdapter implements AdministeredNode {
             NodeStorage storage,
             Supplier<CompletableFuture<NodeStatus>> localStatusSupplier,
             StatusExchange statusExchange,
-            InternodeServer internodeServer) {
+            InternodeServer internodeServer,
+            List<StageTimes> stageTimes) {
+        this.stageTimes = stageTimes;
         this.identity = identity;
         this.address = address;
         this.node = node;
@@ -127,6 +132,11 @@ final class AdministeredNodeAdapter implements AdministeredNode {
                 ? CqlStatistics.CLOSED
                 : new CqlStatistics(
                         server.getConnectionCount(), server.getInFlightRequestCount(), server.getErrorCounts());
+    }
+
+    @Override
+    public List<StageTimes> listStageTimes() {
+        return stageTimes;
     }
 
     @Override

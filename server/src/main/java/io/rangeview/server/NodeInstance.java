@@ -355,7 +355,14 @@ final class NodeInstance {
         node.getMetadataService()
                 .addListener(runtime.getLoops().getFirst(), metadata -> observeMembership(identity, origin, metadata));
         AdministeredNodeAdapter adapter = new AdministeredNodeAdapter(
-                identity, configuration.address(), node, storage, localStatusSupplier, statusExchange, internodeServer);
+                identity,
+                configuration.address(),
+                node,
+                storage,
+                localStatusSupplier,
+                statusExchange,
+                internodeServer,
+                runtime.listStageTimes());
         AdminServer adminServer = startAdminServer(adapter, security);
         if (awaitUnlessStopped(memberSignal) && awaitUnlessStopped(node.awaitClientReadiness())) {
             adapter.setCqlServer(startCqlServer(node, runtime, adminServer.getViewStatusSource(), security));

@@ -1,14 +1,20 @@
 package io.rangeview.runtime.netty;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.Stage;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.runtime.WorkerPool;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,18 +24,23 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * An {@link EventLoop} on the thread that also serves the shard's sockets. One turn reads the ready sockets, runs due
- * timers and queued tasks, then runs the end-of-turn tasks, which write to the sockets.
+ * timers and queued tasks, then runs the end-of-turn tasks, which write to the sockets, and last the tasks of {@link
+ * #executeAfterWrites}.
  *
  * <p>Tasks have their own queue because Netty runs its queue for up to a second without polling sockets or timers. This
  * one yields after {@link #MAX_TASK_NANOS_PER_TURN}.
  */
 public final class NettyEventLoop implements EventLoop {
     private static final long MAX_TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(2);
+    private static final long MAX_DEFERRED_NANOS_PER_TURN = MICROSECONDS.toNanos(500);
 
     private final SingleThreadIoEventLoop nettyLoop;
     private final SocketProvider socketProvider;
     private final FailStop failStop;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final StageTimes stageTimes = new StageTimes();
+    private final UtilizationMeter utilizationMeter = new UtilizationMeter(System.nanoTime());
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private final TurnPacer pacer = new TurnPacer(System.nanoTime());
     private final Runnable drainTask = this::drainTasks;
@@ -46,15 +57,7 @@ public final class NettyEventLoop implements EventLoop {
             thread.setDaemon(true);
             return thread;
         };
-        this.nettyLoop = new SingleThreadIoEventLoop(null, threadFactory, socketProvider.ioHandlerFactory()) {
-            @Override
-            protected int runIo() {
-                // Unlike a wait in the poll, this one is not ended by arriving packets or tasks.
-                LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
-                pacer.recordTurnStart(System.nanoTime());
-                return super.runIo();
-            }
-        };
+        this.nettyLoop = new PacedLoop(threadFactory, socketProvider.ioHandlerFactory());
         this.socketProvider = socketProvider;
         this.failStop = failStop;
     }
@@ -65,6 +68,11 @@ public final class NettyEventLoop implements EventLoop {
             tasks.add(task);
             requestDrain();
         }
+    }
+
+    @Override
+    public void executeAfterWrites(Runnable task) {
+        deferredTasks.add(task);
     }
 
     @Override
@@ -98,6 +106,20 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public void recordEntries(int entryCount) {
         pacer.recordEntries(entryCount);
+    }
+
+    @Override
+    public double getUtilization() {
+        return utilizationMeter.getUtilization();
+    }
+
+    @Override
+    public void recordStage(Stage stage, long durationNanos) {
+        stageTimes.recordRun(stage, durationNanos);
+    }
+
+    StageTimes getStageTimes() {
+        return stageTimes;
     }
 
     /** Sets the size of the cluster by which turns are paced. Call it on the loop. */
@@ -151,6 +173,87 @@ public final class NettyEventLoop implements EventLoop {
         isDrainQueued.set(false);
         if (!tasks.isEmpty()) {
             requestDrain();
+        }
+    }
+
+    /** Adds the deferred tasks, the pacing and the timers to Netty's cycle of {@link #runIo} and tasks. */
+    private final class PacedLoop extends SingleThreadIoEventLoop {
+        private long turnStartNanos = System.nanoTime();
+        private long stageStartNanos = turnStartNanos;
+        private long socketReadNanos;
+
+        private final IoHandlerContext pollContext = new IoHandlerContext() {
+            @Override
+            public boolean canBlock() {
+                return deferredTasks.isEmpty() && !hasTasks() && !hasScheduledTasks();
+            }
+
+            @Override
+            public long delayNanos(long nowNanos) {
+                return PacedLoop.this.delayNanos(nowNanos);
+            }
+
+            @Override
+            public long deadlineNanos() {
+                return PacedLoop.this.deadlineNanos();
+            }
+
+            @Override
+            public boolean shouldReportActiveIoTime() {
+                return true;
+            }
+
+            @Override
+            public void reportActiveIoTime(long activeNanos) {
+                socketReadNanos = activeNanos;
+            }
+        };
+
+        PacedLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
+            super(null, threadFactory, ioHandlerFactory);
+        }
+
+        @Override
+        protected int runIo() {
+            runDeferredTasks();
+            utilizationMeter.recordWork(stageStartNanos - turnStartNanos, stageStartNanos);
+            long delayNanos = deferredTasks.isEmpty() ? pacer.getDelayNanos(stageStartNanos) : 0;
+            if (delayNanos > 0) {
+                // Unlike a wait in the poll, this one is not ended by arriving packets or tasks.
+                LockSupport.parkNanos(delayNanos);
+                finishStage(Stage.TURN_PACING);
+            }
+            socketReadNanos = 0;
+            int eventCount = ioHandler().run(pollContext);
+            stageStartNanos = System.nanoTime();
+            turnStartNanos = stageStartNanos - socketReadNanos;
+            stageTimes.recordRun(Stage.TURN_SOCKET_READS, socketReadNanos);
+            pacer.recordTurnStart(turnStartNanos);
+            return eventCount;
+        }
+
+        @Override
+        protected void afterRunningAllTasks() {
+            finishStage(Stage.TURN_TASKS);
+            super.afterRunningAllTasks();
+            finishStage(Stage.TURN_PEER_WRITES);
+        }
+
+        private void runDeferredTasks() {
+            if (deferredTasks.isEmpty()) {
+                return;
+            }
+            long deadlineNanos = stageStartNanos + MAX_DEFERRED_NANOS_PER_TURN;
+            do {
+                failStop.runTask(deferredTasks.remove());
+            } while (!deferredTasks.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+            finishStage(Stage.TURN_DEFERRED_TASKS);
+        }
+
+        private void finishStage(Stage stage) {
+            long nowNanos = System.nanoTime();
+            stageTimes.recordRun(stage, nowNanos - stageStartNanos);
+            stageStartNanos = nowNanos;
         }
     }
 }

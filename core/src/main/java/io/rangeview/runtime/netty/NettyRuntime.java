@@ -4,6 +4,7 @@ import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -89,6 +90,11 @@ public final class NettyRuntime {
         return shards.stream()
                 .map(shard -> loops.get(shard.shardIndex() % loops.size()))
                 .toList();
+    }
+
+    /** Returns the times of each loop. */
+    public List<StageTimes> listStageTimes() {
+        return loops.stream().map(NettyEventLoop::getStageTimes).toList();
     }
 
     /**

@@ -153,7 +153,7 @@ public final class RangeMember implements StateMachine {
     public void handleCommit() {
         if (replica != null) {
             host.getApplyScheduler().scheduleApply(replica);
-            replica.getProposer().releaseRedundantWrites();
+            replica.getProposer().handleCommit();
         }
     }
 

@@ -58,6 +58,7 @@ public final class WriteProposer {
 
     private final MissedUpdates missedUpdates;
     private final StepProposer stepProposer;
+    private final WriteSampler sampler;
     private final BatchLogDelivery batchLogDelivery;
 
     private final Runnable schemaProposal = this::proposeMaintenance;
@@ -86,6 +87,7 @@ public final class WriteProposer {
         this.environment = environment;
         this.replica = replica;
         this.missedUpdates = new MissedUpdates(replica.getAppliedIndex());
+        this.sampler = new WriteSampler(environment.runtime());
         this.stepProposer = new StepProposer(environment.deleteSteps(), environment.cleanupSteps(), replica);
         this.batchLogDelivery = new BatchLogDelivery(
                 new BatchLogReplica(replica, environment.runtime().foregroundWorkers()),
@@ -205,6 +207,7 @@ public final class WriteProposer {
                             index,
                             callback));
             addPendingBytes(write.payload().length);
+            sampler.recordProposal(index);
             if (write.mayTestExpiry()) {
                 replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
             }
@@ -237,7 +240,12 @@ public final class WriteProposer {
         }
     }
 
-    void releaseRedundantWrites() {
+    void handleCommit() {
+        sampler.recordCommit(replica.getRaftGroup().getCommitIndex());
+        releaseRedundantWrites();
+    }
+
+    private void releaseRedundantWrites() {
         if (!redundancyWaiters.isEmpty()) {
             redundancyWaiters.releaseUpTo(replica.getRaftGroup().computeRedundantIndex());
         }
@@ -257,6 +265,7 @@ public final class WriteProposer {
     }
 
     void handleBatch(AppliedBatch batch) {
+        sampler.recordApply(batch.position().index());
         missedUpdates.addRecord(batch.record());
         recordRowDependentWrites(batch);
         List<WriteOutcome> outcomes = batch.outcomes();
@@ -280,6 +289,7 @@ public final class WriteProposer {
     void abandonProposals() {
         List<PendingWrite> abandonedWrites = List.copyOf(pendingWrites.values());
         pendingWrites.clear();
+        sampler.discardSample();
         addPendingBytes(-pendingBytes);
         proposedSchemaVersion = 0;
         redundancyWaiters.failAll();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Stage;
 import io.rangeview.runtime.WorkerPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,6 +64,41 @@ class NettyRuntimeTest {
         shard.loop().schedule(MILLISECONDS.toNanos(5), remainingRuns::countDown);
         runtime.getLoops().get(1).executeAtEndOfTurn(remainingRuns::countDown);
         remainingRuns.await();
+    }
+
+    @Test
+    void runsDeferredTasksInOrderAfterTheWritesOfTheirTurn() throws Exception {
+        NettyEventLoop loop = runtime.getLoops().get(1);
+        List<String> order = new ArrayList<>();
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+
+        loop.execute(() -> {
+            loop.executeAfterWrites(() -> order.add("first deferred"));
+            loop.executeAfterWrites(() -> {
+                order.add("second deferred");
+                loop.executeAtEndOfTurn(() -> completion.complete(null));
+            });
+            loop.executeAtEndOfTurn(() -> order.add("write"));
+        });
+        completion.get();
+
+        assertThat(order).containsExactly("write", "first deferred", "second deferred");
+        assertThat(loop.getStageTimes().getRunCount(Stage.TURN_DEFERRED_TASKS)).isPositive();
+    }
+
+    @Test
+    void runsTimersWhileADeferredTaskRequeuesItself() throws Exception {
+        CountDownLatch timerRun = new CountDownLatch(1);
+
+        shard.loop().execute(new Runnable() {
+            @Override
+            public void run() {
+                shard.loop().executeAfterWrites(this);
+            }
+        });
+        shard.loop().schedule(MILLISECONDS.toNanos(5), timerRun::countDown);
+
+        timerRun.await();
     }
 
     @Test

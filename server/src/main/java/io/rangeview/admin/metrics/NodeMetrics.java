@@ -16,6 +16,8 @@ import io.rangeview.metrics.RefusalCause;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Stage;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.StoreStatistics;
@@ -43,6 +45,7 @@ public record NodeMetrics(
         Map<Integer, TableLatencies> latenciesByTableId,
         CqlStatistics cql,
         DiskStatistics disk,
+        List<StageTimes> stageTimes,
         MemoryAccounts memory,
         List<JobStatus> jobs,
         long reachableNodeCount) {
@@ -64,6 +67,7 @@ public record NodeMetrics(
         metadata.schema().getViews().forEach(view -> addViewMetrics(metrics, view));
         addJobMetrics(metrics);
         addDiskMetrics(metrics);
+        addStageMetrics(metrics);
         addResourceMetrics(metrics);
         addMemoryMetrics(metrics);
         return metrics.encodeText();
@@ -298,6 +302,25 @@ public record NodeMetrics(
         metrics.addCounter("view_cache_hits", "View reads that needed no table file.", viewCache.hitCount());
         metrics.addCounter("view_cache_misses", "View reads that needed table files.", viewCache.missCount());
         metrics.addGauge("view_cache_bytes", "Memory of the cached view rows.", viewCache.usedBytes());
+    }
+
+    private void addStageMetrics(MetricSet metrics) {
+        metrics.addGauge("event_loops", "Event loop threads.", stageTimes.size());
+        for (Stage stage : Stage.values()) {
+            String[] labels = {"stage", formatConstant(stage.name())};
+            long totalNanos = stageTimes.stream()
+                    .mapToLong(times -> times.getTotalNanos(stage))
+                    .sum();
+            long runCount = stageTimes.stream()
+                    .mapToLong(times -> times.getRunCount(stage))
+                    .sum();
+            metrics.addCounter(
+                    "stage_seconds",
+                    "Time in a stage of the event loops' turns, or of sampled writes.",
+                    totalNanos / 1e9,
+                    labels);
+            metrics.addCounter("stage_runs", "The runs that make up that time.", runCount, labels);
+        }
     }
 
     private void addMemoryMetrics(MetricSet metrics) {

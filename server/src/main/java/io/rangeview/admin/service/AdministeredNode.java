@@ -9,9 +9,11 @@ import io.rangeview.coordinator.Database;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.TableLatencies;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.replica.SurvivorCheck;
 import io.rangeview.transport.netty.TrafficFilter;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,9 @@ public interface AdministeredNode {
     MemoryAccounts getMemoryAccounts();
 
     DiskStatistics getDiskStatistics();
+
+    /** Returns the times of each event loop. */
+    List<StageTimes> listStageTimes();
 
     FaultInjector getFaultInjector();
 

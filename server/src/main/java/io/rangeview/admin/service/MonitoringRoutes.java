@@ -50,6 +50,7 @@ final class MonitoringRoutes {
                 awaitResult(node.getLatenciesByTableId(), STALL_TIMEOUT, STALL_MESSAGE),
                 node.getCqlStatistics(),
                 node.getDiskStatistics(),
+                node.listStageTimes(),
                 node.getMemoryAccounts(),
                 JobOperations.describeJobs(metadata),
                 countReachable(metadata.members()));

@@ -29,6 +29,8 @@ import io.rangeview.metrics.ViewLag;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.node.PartitionReport;
 import io.rangeview.replication.QuorumStatus;
+import io.rangeview.runtime.Stage;
+import io.rangeview.runtime.StageTimes;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.ScalarType;
@@ -289,6 +291,13 @@ final class FakeNode implements AdministeredNode, MetadataService {
     @Override
     public CqlStatistics getCqlStatistics() {
         return CqlStatistics.CLOSED;
+    }
+
+    @Override
+    public List<StageTimes> listStageTimes() {
+        var times = new StageTimes();
+        times.recordRun(Stage.WRITE_COMMIT, 1_500_000_000);
+        return List.of(times, times);
     }
 
     @Override

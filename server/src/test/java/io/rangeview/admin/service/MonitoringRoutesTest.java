@@ -29,6 +29,8 @@ class MonitoringRoutesTest {
                         "rangeview_view_lag_bound_seconds{" + viewLabel + "} 0.25",
                         "rangeview_view_unreadable_segments{state=\"building\"," + viewLabel + "} 125952.0",
                         "rangeview_refused_requests_total{cause=\"overloaded\"} 0.0",
+                        "rangeview_stage_seconds_total{stage=\"write_commit\"} 3.0",
+                        "rangeview_stage_runs_total{stage=\"write_commit\"} 2.0",
                         "rangeview_drifted_segments_total 0.0",
                         "rangeview_cluster_reachable_nodes 299.0")
                 .anyMatch(line ->
