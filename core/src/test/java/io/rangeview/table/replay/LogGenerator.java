@@ -1,5 +1,7 @@
 package io.rangeview.table.replay;
 
+import java.util.function.Function;
+
 import static io.rangeview.table.replay.RandomClients.TICK_MICROS;
 
 import io.rangeview.request.EncodedWrite;
@@ -92,6 +94,31 @@ public final class LogGenerator {
                 new LogGenerator(11, current, ALL_COLUMNS, 4).generateLargeDeletes("large deletes", 8),
                 new LogGenerator(13, current, SCALAR_COLUMNS, 1).generateReorderedDeletes("reordered large deletes"));
         RecordedLog.writeLogs(logs, Files.newOutputStream(Path.of(arguments[0])));
+    }
+
+    /**
+     * Returns the commands of one of the scenarios above, in entry format 7. {@link GeneratedLogTest} has recorded their digests, so
+     * the generators of this package must keep the random numbers that they draw in that format.
+     */
+    static List<byte[]> generateFormat7Payloads(int seed) {
+        Function<List<String>, LogGenerator> factory =
+                columnNames -> new LogGenerator(seed, EntryFormat.FORMAT_7, columnNames, 1 + seed / 16 % 6);
+        RecordedLog log = switch (seed % 16) {
+            case 0 -> factory.apply(SCALAR_COLUMNS).generateCounters("");
+            case 1 -> factory.apply(SCALAR_COLUMNS).generateWrites("", 5, 2000);
+            case 2 -> factory.apply(LIST_COLUMNS).generateWrites("", 5, 1500);
+            case 3 -> factory.apply(List.of("depot", "tags", "fees")).generateCopies("");
+            case 4 -> factory.apply(List.of("events")).generateCopies("");
+            case 5 -> factory.apply(SCALAR_COLUMNS).generateWrites("", 50, 700);
+            case 6 -> factory.apply(LIST_COLUMNS).generateWrites("", 40, 600);
+            case 7 -> factory.apply(List.of("depot", "note")).generateContention("");
+            case 8 -> factory.apply(ALL_COLUMNS).generateSchemaChanges("");
+            case 9 -> factory.apply(seed % 32 < 16 ? LIST_COLUMNS : SCALAR_COLUMNS).generateEvictions("");
+            case 10 -> factory.apply(ALL_COLUMNS).generateLargeDeletes("", 5);
+            case 11 -> factory.apply(SCALAR_COLUMNS).generateReorderedDeletes("");
+            default -> factory.apply(ALL_COLUMNS).generateWrites("", 8, 2000);
+        };
+        return log.payloads();
     }
 
     private RecordedLog generateUpgrade(String name, boolean startsInFormat1) {
