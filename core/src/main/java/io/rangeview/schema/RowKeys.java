@@ -47,8 +47,15 @@ public final class RowKeys {
     private static ByteWriter startKey(Table table, List<byte[]> partitionKey, int suffixBytes) {
         byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
         int prefixBytes = TOKEN_PREFIX_BYTES + ByteWriter.getVarLongSize(serializedKey.length) + serializedKey.length;
-        return new ByteWriter(prefixBytes + suffixBytes)
-                .writeInt(table.id())
+        return writePartitionPrefix(table, serializedKey, new ByteWriter(prefixBytes + suffixBytes));
+    }
+
+    public static void writePartitionPrefix(Table table, List<byte[]> partitionKey, ByteWriter writer) {
+        writePartitionPrefix(table, Tokens.serializePartitionKey(partitionKey), writer);
+    }
+
+    private static ByteWriter writePartitionPrefix(Table table, byte[] serializedKey, ByteWriter writer) {
+        return writer.writeInt(table.id())
                 .writeLong(Tokens.computeToken(serializedKey) ^ Long.MIN_VALUE)
                 .writeBytes(serializedKey);
     }
@@ -64,11 +71,21 @@ public final class RowKeys {
     }
 
     private static byte[] finishRowKey(Table table, List<byte[]> clustering, ByteWriter writer) {
+        writeRowSuffix(table, clustering, writer);
+        return writer.finishArray();
+    }
+
+    /** Writes what follows the partition prefix in a row's key. */
+    public static void writeRowSuffix(Table table, List<byte[]> clustering, ByteWriter writer) {
         writer.writeByte(ROW_TAG);
         for (int index = 0; index < clustering.size(); index++) {
             table.clusteringKey().get(index).writeComparable(clustering.get(index), writer);
         }
-        return writer.finishArray();
+    }
+
+    /** Writes what follows the partition prefix in the key of its header. */
+    public static void writeHeaderSuffix(ByteWriter writer) {
+        writer.writeByte(HEADER_TAG);
     }
 
     public static byte[] getPartitionHeaderKey(byte[] partitionPrefix) {

@@ -14,7 +14,7 @@ import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
-import io.rangeview.table.apply.WritePrefetch;
+import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.entry.RangeSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,6 +48,8 @@ final class ApplyScheduler {
 
     /** From here on, reading the uncached rows together saves more than decoding the entries twice costs. */
     private static final int MIN_PREFETCHED_ENTRIES = 24;
+
+    private static final int MAX_PREFETCHED_KEYS = 512;
 
     private final ShardRuntime runtime;
     private final Store store;
@@ -266,10 +268,10 @@ final class ApplyScheduler {
         if (entryCount < MIN_PREFETCHED_ENTRIES || !store.hasSlowReads()) {
             return;
         }
-        WritePrefetch prefetch = new WritePrefetch();
+        ReadSet prefetch = new ReadSet();
         for (Work work : works) {
             for (Entry entry : work.entries()) {
-                if (entry.type() == EntryType.COMMAND) {
+                if (entry.type() == EntryType.COMMAND && prefetch.getKeys().getKeyCount() < MAX_PREFETCHED_KEYS) {
                     prefetch.addCommand(entry.payload(), work.schema());
                 }
             }

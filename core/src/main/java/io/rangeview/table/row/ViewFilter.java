@@ -56,6 +56,10 @@ final class ViewFilter {
         return columnIds.intersects(requiredColumnIds) || columnIds.intersects(nullColumnIds);
     }
 
+    boolean dependsOnColumn(int columnId) {
+        return requiredColumnIds.get(columnId) || nullColumnIds.get(columnId);
+    }
+
     /** Returns whether {@link #matchesRow} can differ between rows that have the same values and other TTLs. */
     boolean dependsOnExpiry() {
         return !nullColumnIds.isEmpty();

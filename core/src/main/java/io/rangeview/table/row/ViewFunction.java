@@ -118,6 +118,16 @@ public final class ViewFunction {
         return keyColumnIds.get(columnId);
     }
 
+    /** Returns whether the value of the column decides the keys or the existence of view rows. */
+    public boolean readsValue(int columnId) {
+        return filter.dependsOnColumn(columnId) || (indexFunction != null && indexFunction.getColumnId() == columnId);
+    }
+
+    /** Returns whether the {@code WHERE} clause has {@code IS NULL}, so that a deletion or a TTL can insert a view row. */
+    public boolean hasNullFilter() {
+        return filter.dependsOnExpiry();
+    }
+
     /** Returns whether the view stores the value of a large cell of the column. */
     public boolean copiesLargeCell(int columnId) {
         return !definition.referencesLargeCells() && isSelectedColumn(columnId);

@@ -38,7 +38,7 @@ public final class DeferredTruncations {
         }
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return truncations.isEmpty();
     }
 

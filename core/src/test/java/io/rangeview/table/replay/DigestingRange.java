@@ -1,37 +1,38 @@
 package io.rangeview.table.replay;
 
-import io.rangeview.table.apply.AppliedBatch;
-import io.rangeview.raft.AppliedPosition;
-import io.rangeview.table.edit.ApplyBudget;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.rangeview.table.apply.BatchApplier;
-import io.rangeview.codec.ByteWriter;
-import io.rangeview.metrics.Counters;
-import io.rangeview.table.changelog.EntryChanges;
-import io.rangeview.raft.EntryType;
-import java.util.EnumMap;
-import io.rangeview.storage.Family;
-import io.rangeview.table.FaultInjector;
-import java.lang.reflect.Field;
-import io.rangeview.table.row.Hashes;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Random;
-import io.rangeview.table.state.RangeState;
-import io.rangeview.table.edit.RowBuffer;
-import io.rangeview.simulation.SimulatedStore;
-import java.util.SplittableRandom;
-import io.rangeview.storage.StoreIterator;
-import io.rangeview.storage.StoreReader;
-import io.rangeview.table.apply.ViewDelta;
-import io.rangeview.table.changelog.WriteOutcome;
-import io.rangeview.storage.WriteSet;
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.metrics.Counters;
+import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
+import io.rangeview.simulation.SimulatedStore;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.FaultInjector;
+import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.ViewDelta;
+import io.rangeview.table.changelog.EntryChanges;
+import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.edit.ApplyBudget;
+import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.replay.LogDigest.Kind;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.state.RangeState;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a log to an empty range, and computes its {@link LogDigest}. */
 final class DigestingRange implements StoreReader {
@@ -45,6 +46,11 @@ final class DigestingRange implements StoreReader {
     private @Nullable ApplyBudget observedBudget;
     private long peakChargedBytes;
 
+    /** Gets a null key for an iterator. */
+    private BiConsumer<Family, byte @Nullable []> readListener = (_, _) -> {};
+
+    private BiConsumer<List<Entry>, RangeState> batchListener = (_, _) -> {};
+
     private DigestingRange(GeneratedLog log) {
         this.log = log;
         this.state = new RangeState(log.keyspace(), 0, AppliedPosition.EMPTY);
@@ -55,17 +61,30 @@ final class DigestingRange implements StoreReader {
         return new DigestingRange(log).applyLog(name);
     }
 
+    /** Applies {@code log}, and reports each batch before it is applied, and each read of apply. */
+    static void traceReads(
+            GeneratedLog log,
+            BiConsumer<List<Entry>, RangeState> batchListener,
+            BiConsumer<Family, byte @Nullable []> readListener) {
+        DigestingRange range = new DigestingRange(log);
+        range.batchListener = batchListener;
+        range.readListener = readListener;
+        range.applyLog("");
+    }
+
     /** A budget reports each charge only once it exceeds {@link ApplyBudget#LARGE_ENTRY_BYTES}, so a read raises it to that. */
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         if (observedBudget != null && observedBudget.getUsedBytes() < ApplyBudget.LARGE_ENTRY_BYTES) {
             observedBudget.chargeBytes(ApplyBudget.LARGE_ENTRY_BYTES);
         }
+        readListener.accept(family, key);
         return store.get(family, key);
     }
 
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        readListener.accept(family, null);
         return store.openIterator(family, start, end, isReversed, isBulkScan);
     }
 
@@ -95,6 +114,7 @@ final class DigestingRange implements StoreReader {
     }
 
     private void applyBatch(List<Entry> entries) {
+        batchListener.accept(entries, state);
         BatchApplier applier = new BatchApplier(this, state, new FaultInjector(), new Counters(), _ -> notePeak());
         ApplyBudget budget = getBudget(applier);
         observedBudget = log.mode() == GeneratedLog.Mode.PEAK_CHARGES ? budget : null;

@@ -1,7 +1,7 @@
 package io.rangeview.table.replay;
 
-import java.util.List;
 import io.rangeview.table.changelog.RangeKeyspace;
+import java.util.List;
 
 /** The commands of one range from index 1, and how {@link DigestingRange} applies them. */
 record GeneratedLog(RangeKeyspace keyspace, List<byte[]> payloads, Mode mode) {

@@ -1,25 +1,26 @@
 package io.rangeview.table.replay;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.util.concurrent.ForkJoinPool;
+import io.rangeview.table.changelog.RangeKeyspace;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
-import io.rangeview.table.changelog.RangeKeyspace;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Applies a million generated entries of format 7, and compares all results with those of release 0.5.0. Replicas of one build agree
@@ -80,14 +81,16 @@ public final class GeneratedLogTest {
     private static Map<String, LogDigest> readRecording() throws IOException {
         try (InputStream input = GeneratedLogTest.class.getResourceAsStream(RECORDING)) {
             return new ByteReader(input.readAllBytes())
-                    .readList(LogDigest::readFrom).stream().collect(Collectors.toMap(LogDigest::name, digest -> digest));
+                    .readList(LogDigest::readFrom).stream()
+                            .collect(Collectors.toMap(LogDigest::name, digest -> digest));
         }
     }
 
     private static List<LogDigest> computeDigests(Map<String, Supplier<GeneratedLog>> logs, int threadCount) {
         try (ForkJoinPool pool = new ForkJoinPool(threadCount)) {
             return logs.entrySet().stream()
-                    .map(log -> pool.submit(() -> DigestingRange.computeDigest(log.getKey(), log.getValue().get())))
+                    .map(log -> pool.submit(() -> DigestingRange.computeDigest(
+                            log.getKey(), log.getValue().get())))
                     .toList()
                     .stream()
                     .map(task -> task.join())

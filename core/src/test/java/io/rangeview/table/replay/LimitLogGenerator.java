@@ -1,32 +1,32 @@
 package io.rangeview.table.replay;
 
-import java.util.ArrayList;
+import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
-import io.rangeview.table.command.Command;
-import java.util.function.Consumer;
-import io.rangeview.request.ElementUpdate;
-import io.rangeview.request.EncodedWrite;
-import io.rangeview.table.entry.EntryFormat;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import io.rangeview.schema.KeyRange;
-import java.util.List;
-import java.util.Map;
-import io.rangeview.request.PartitionWrite;
-import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.request.RowOperation;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
-import java.util.concurrent.TimeUnit;
 import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.changelog.WriteId;
-import io.rangeview.request.WriteKind;
-import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.EntryFormat;
+import io.rangeview.table.entry.RangeSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Generates writes just within and just beyond the limits of apply, in entry format 7. A refusal states the value that it has reached. */
 final class LimitLogGenerator {
@@ -150,7 +150,8 @@ final class LimitLogGenerator {
     }
 
     private RowOperation createRangeDelete(int route, String stop) {
-        byte[] rowKey = RowKeys.encodeRowKey(table, RandomOperations.encodeKey(route), List.of(Values.encodeText(stop)));
+        byte[] rowKey =
+                RowKeys.encodeRowKey(table, RandomOperations.encodeKey(route), List.of(Values.encodeText(stop)));
         return new RowOperation.DeleteRange(KeyRange.ofPrefix(rowKey));
     }
 
@@ -162,7 +163,8 @@ final class LimitLogGenerator {
     }
 
     private void appendRows(int route, int rowCount, IntFunction<RowOperation> operationFactory) {
-        appendWrite(route, IntStream.range(0, rowCount).mapToObj(operationFactory).toArray(RowOperation[]::new));
+        appendWrite(
+                route, IntStream.range(0, rowCount).mapToObj(operationFactory).toArray(RowOperation[]::new));
     }
 
     private void appendWrite(int route, RowOperation... operations) {

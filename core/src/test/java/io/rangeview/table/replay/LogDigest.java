@@ -1,9 +1,9 @@
 package io.rangeview.table.replay;
 
-import java.util.Arrays;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

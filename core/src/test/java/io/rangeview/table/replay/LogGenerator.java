@@ -1,7 +1,5 @@
 package io.rangeview.table.replay;
 
-import java.util.function.Function;
-
 import static io.rangeview.table.replay.RandomClients.TICK_MICROS;
 
 import io.rangeview.request.EncodedWrite;
@@ -31,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Generates the logs of {@link RecordedLogTest} from fixed seeds. {@code scripts/record-version} runs it. */
@@ -113,7 +112,8 @@ public final class LogGenerator {
             case 6 -> factory.apply(LIST_COLUMNS).generateWrites("", 40, 600);
             case 7 -> factory.apply(List.of("depot", "note")).generateContention("");
             case 8 -> factory.apply(ALL_COLUMNS).generateSchemaChanges("");
-            case 9 -> factory.apply(seed % 32 < 16 ? LIST_COLUMNS : SCALAR_COLUMNS).generateEvictions("");
+            case 9 ->
+                factory.apply(seed % 32 < 16 ? LIST_COLUMNS : SCALAR_COLUMNS).generateEvictions("");
             case 10 -> factory.apply(ALL_COLUMNS).generateLargeDeletes("", 5);
             case 11 -> factory.apply(SCALAR_COLUMNS).generateReorderedDeletes("");
             default -> factory.apply(ALL_COLUMNS).generateWrites("", 8, 2000);

@@ -1,30 +1,30 @@
 package io.rangeview.table.replay;
 
-import io.rangeview.schema.Operator;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.CollectionType;
-import java.util.Collections;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.IndexDefinition;
-import java.util.stream.IntStream;
+import io.rangeview.schema.Operator;
+import io.rangeview.schema.ScalarType;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.TupleType;
+import io.rangeview.schema.Values;
+import io.rangeview.schema.ViewDefinition;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import io.rangeview.schema.ScalarType;
-import io.rangeview.schema.Schema;
-import java.util.stream.Stream;
-import io.rangeview.schema.Table;
-import java.util.concurrent.TimeUnit;
-import io.rangeview.schema.TupleType;
 import java.util.UUID;
-import io.rangeview.schema.Values;
-import io.rangeview.schema.ViewDefinition;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A table with random keys, columns and views, its schema changes, and values for its columns. */
 final class RandomTable {
@@ -145,7 +145,8 @@ final class RandomTable {
         }
         if (random.nextInt(5) == 0) {
             Column column = drawBusyColumn();
-            var target = column.type().isMultiCell() ? IndexDefinition.Target.VALUES : IndexDefinition.Target.WHOLE_VALUE;
+            var target =
+                    column.type().isMultiCell() ? IndexDefinition.Target.VALUES : IndexDefinition.Target.WHOLE_VALUE;
             views.add(new IndexDefinition("items_index", column.id(), target, null, Map.of())
                     .createView(firstId + views.size(), table, 8000, 1));
         }
@@ -186,7 +187,13 @@ final class RandomTable {
         selection.stream().filter(column -> !keyColumns.contains(column)).forEach(columns::add);
         boolean includesAllColumns = selection.size() == table.regularColumns().size() && random.nextBoolean();
         var definition = new ViewDefinition(
-                table.id(), filters, "", includesAllColumns, 8000, random.nextInt(4) == 0 ? 4 : 1, random.nextBoolean());
+                table.id(),
+                filters,
+                "",
+                includesAllColumns,
+                8000,
+                random.nextInt(4) == 0 ? 4 : 1,
+                random.nextBoolean());
         return new Table(viewId, "k", "view" + viewId, List.of(), List.of(), List.of(), Map.of(), definition)
                 .withColumns(columns);
     }
@@ -203,7 +210,10 @@ final class RandomTable {
                 : pickOne(List.of(Operator.IS_NULL, Operator.IS_NOT_NULL, Operator.NOT_EQUAL, Operator.GREATER));
         List<byte[]> operands = operator.isNullTest()
                 ? List.of()
-                : List.of(column.type().isMultiCell() ? Values.encodeText("tag1") : drawShortValue(column.type(), 2, true));
+                : List.of(
+                        column.type().isMultiCell()
+                                ? Values.encodeText("tag1")
+                                : drawShortValue(column.type(), 2, true));
         return new ColumnFilter(column.id(), column.type(), operator, operands);
     }
 }

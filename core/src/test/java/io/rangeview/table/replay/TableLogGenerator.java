@@ -1,29 +1,29 @@
 package io.rangeview.table.replay;
 
-import java.util.ArrayList;
 import io.rangeview.request.Attempt;
-import java.util.BitSet;
-import io.rangeview.schema.Column;
-import io.rangeview.table.command.Command;
 import io.rangeview.request.Condition;
 import io.rangeview.request.Conditions;
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.EncodedWrite;
-import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.request.IssueTime;
-import java.util.List;
 import io.rangeview.request.PartitionWrite;
-import java.util.Random;
-import io.rangeview.table.changelog.RangeKeyspace;
-import io.rangeview.schema.RangeLayout;
-import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.request.ResendHash;
 import io.rangeview.request.RowOperation;
-import java.util.stream.Stream;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Tokens;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
-import io.rangeview.request.WriteTimestamp;
+import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.EntryFormat;
+import io.rangeview.table.entry.RangeSchema;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 
 /** Generates ordinary traffic to a {@link RandomTable} in entry format 7: mostly timely updates of few columns. It reads no outcome. */
 final class TableLogGenerator {
@@ -56,7 +56,8 @@ final class TableLogGenerator {
         int partitionCount = tables.pickOne(List.of(2, 20, 300));
         while (partitionKeys.size() < partitionCount) {
             List<byte[]> key = drawKey(tables.getTable().partitionKey(), 1000);
-            if (KEYSPACE.layout().getRange(Tokens.computeToken(Tokens.serializePartitionKey(key))) == KEYSPACE.range()) {
+            if (KEYSPACE.layout().getRange(Tokens.computeToken(Tokens.serializePartitionKey(key)))
+                    == KEYSPACE.range()) {
                 partitionKeys.add(key);
             }
         }
@@ -125,14 +126,16 @@ final class TableLogGenerator {
             return write;
         }
         Condition condition = new Condition.RowExists(drawClustering(), random.nextInt(4) != 0);
-        return write.withConditions(
-                new Conditions(List.of(condition), List.of(tables.drawBusyColumn().id())));
+        return write.withConditions(new Conditions(
+                List.of(condition), List.of(tables.drawBusyColumn().id())));
     }
 
     private WriteTimestamp drawTimestamp() {
         int choice = random.nextInt(40);
         if (choice < 2) {
-            return choice == 0 ? WriteTimestamp.NONE : WriteTimestamp.ofExplicit(nowMicros - random.nextInt(3) * 50_000L);
+            return choice == 0
+                    ? WriteTimestamp.NONE
+                    : WriteTimestamp.ofExplicit(nowMicros - random.nextInt(3) * 50_000L);
         }
         int writerId = 1 + random.nextInt(writerCount);
         long micros = nowMicros - 300 + (writerId > 5 ? 40_000 : 0);
@@ -158,8 +161,13 @@ final class TableLogGenerator {
         List<Column> columns = isStatic
                 ? List.of(tables.pickOne(table.staticColumns()))
                 : isInsert
-                        ? table.regularColumns().stream().filter(_ -> random.nextInt(8) != 0).toList()
-                        : Stream.generate(tables::drawBusyColumn).limit(1 + random.nextInt(3)).distinct().toList();
+                        ? table.regularColumns().stream()
+                                .filter(_ -> random.nextInt(8) != 0)
+                                .toList()
+                        : Stream.generate(tables::drawBusyColumn)
+                                .limit(1 + random.nextInt(3))
+                                .distinct()
+                                .toList();
         List<RowOperation.Assignment> assignments = new ArrayList<>();
         List<ElementUpdate> updates = new ArrayList<>();
         for (Column column : columns) {

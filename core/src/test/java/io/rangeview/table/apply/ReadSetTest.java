@@ -8,7 +8,7 @@ import io.rangeview.table.entry.RangeSchema;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class WritePrefetchTest {
+final class ReadSetTest {
     @Test
     void boundsTheKeysOfShortCommandsThatNameManyRowsOfALongPartition() {
         WideRange range = new WideRange(6_000, 0);
@@ -17,7 +17,7 @@ final class WritePrefetchTest {
         Schema schema = range.state.getSchema().getSchema();
         RangeSchema plannedSchema = new RangeSchema(
                 new Schema(TestRange.PLANNED_VERSION, List.of(), schema.tables(), schema.nextTableId()));
-        WritePrefetch prefetch = new WritePrefetch();
+        ReadSet prefetch = new ReadSet();
         for (int count = 0; count < 10; count++) {
             prefetch.addCommand(command, plannedSchema);
         }
