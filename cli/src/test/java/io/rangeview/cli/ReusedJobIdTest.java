@@ -65,6 +65,7 @@ final class ReusedJobIdTest {
                 false,
                 "/backups",
                 "first",
-                null);
+                null,
+                List.of());
     }
 }

@@ -1,6 +1,7 @@
 package io.rangeview.flow;
 
 import io.rangeview.runtime.Clock;
+import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -10,9 +11,10 @@ import java.util.function.Supplier;
 /**
  * The token bucket behind the {@link MaintenanceBudget}s of all shards of one node. Thread-safe.
  *
- * <p>The rate halves after a probe that met a queue, and grows after one that did not, if the rate held work back. So it
- * settles where about 4% of the probes meet a queue. A node that is slow without any maintenance stays at its {@link MinimumRates}.
- * Beside clients, new work also starts there, because the rate of earlier work says nothing about its cost.
+ * <p>The rate halves after a slow probe, and grows after any other if it held work back: the faster, the more CPU time is idle. Without idle
+ * time, a probe is slow from the limit of write latency on, so a saturated node stays at its {@link MinimumRates}. With idle time, it must also take twice
+ * as long as those of the {@link ProbeBaseline}, so delays that the node has without maintenance throttle nothing. Beside clients, new work starts at
+ * the minimum rate, because the rate of earlier work says nothing about its cost. See journal/design/maintenance-pacing.md.
  *
  * <p>A chunk is released first and paid for afterwards. One whose slack has passed waits only for the cost of other such chunks.
  * Otherwise a restore, which asks for one chunk at a time, would wait for a chunk of cleanup before each of its own.
@@ -21,7 +23,20 @@ import java.util.function.Supplier;
  */
 public final class MaintenanceBucket {
     static final long INITIAL_BYTES_PER_SECOND = 256 << 20;
-    private static final double INCREASE_FACTOR = 1.03;
+    private static final double MIN_INCREASE = 0.03;
+    private static final double INCREASE_PER_IDLE_SHARE = 0.3;
+
+    /** Less idle time is what any bursty load leaves. */
+    private static final double MIN_SPARE_IDLE_SHARE = 0.1;
+
+    /** The idle share is a moving average, in which each probe has this weight. */
+    private static final double IDLE_SAMPLE_WEIGHT = 0.15;
+
+    private static final int BASELINE_FACTOR = 2;
+
+    /** The queues that faster maintenance has caused may last this long, and are no baseline. */
+    private static final long AFTEREFFECT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long RATE_UPDATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RESTART_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long NO_TIMER = Long.MAX_VALUE;
@@ -35,12 +50,22 @@ public final class MaintenanceBucket {
     private record Waiter(Chunk chunk, long deadlineNanos, long sequence) {}
 
     private final Clock clock;
+    private final CpuMeter cpuMeter;
     private final long originNanos;
 
     // This object's monitor guards all mutable state. Times are relative to originNanos.
     private final PriorityQueue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::deadlineNanos).thenComparingLong(Waiter::sequence));
+    private final ProbeBaseline baseline = new ProbeBaseline();
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    private double idleShare;
+    private long baselineStartNanos;
+    /** When all released chunks would be paid for at the minimum rate of a restore. */
+    private long paidAtMinRateNanos;
+
+    private MaintenanceLimit limit = MaintenanceLimit.NONE;
+    private long limitEndNanos;
+    private long chargedBytes;
     private MinimumRates minimumRates = MinimumRates.SMALL_NODE;
     private Supplier<MinimumRates> minimumRateSupplier = () -> MinimumRates.SMALL_NODE;
     private long rateUpdateNanos;
@@ -56,8 +81,9 @@ public final class MaintenanceBucket {
     private long foregroundEndNanos;
     private volatile boolean hasNewForegroundWork;
 
-    public MaintenanceBucket(Clock clock) {
+    public MaintenanceBucket(Clock clock, CpuMeter cpuMeter) {
         this.clock = clock;
+        this.cpuMeter = cpuMeter;
         this.originNanos = clock.getMonotonicNanos();
     }
 
@@ -65,6 +91,38 @@ public final class MaintenanceBucket {
     public synchronized void setMinimumRateSupplier(Supplier<MinimumRates> supplier) {
         minimumRateSupplier = supplier;
         rateUpdateNanos = 0;
+    }
+
+    public synchronized double getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    /** Returns the cost of all chunks so far. */
+    public synchronized long getChargedBytes() {
+        return chargedBytes;
+    }
+
+    public synchronized MaintenanceLimit getLimit() {
+        return getNowNanos() < limitEndNanos ? limit : MaintenanceLimit.NONE;
+    }
+
+    synchronized void recordLimit(MaintenanceLimit newLimit) {
+        if (newLimit.compareTo(getLimit()) >= 0) {
+            limit = newLimit;
+            limitEndNanos = getNowNanos() + ServiceLimits.VIEW_LAG_NANOS;
+        }
+    }
+
+    /** Returns whether the CPUs had idle time during the latest probes. */
+    synchronized boolean hasSpareCpu() {
+        return idleShare >= MIN_SPARE_IDLE_SHARE;
+    }
+
+    /** Takes the delay of a periodic probe, which runs with and without maintenance. */
+    synchronized void recordPeriodicProbe(long delayNanos) {
+        if (getNowNanos() >= baselineStartNanos && hasForegroundWork()) {
+            baseline.addSample(delayNanos);
+        }
     }
 
     void recordForegroundWork() {
@@ -92,15 +150,27 @@ public final class MaintenanceBucket {
         releaseChunks();
     }
 
-    synchronized void recordProbe(long delayNanos) {
+    void recordProbe(long delayNanos) {
+        adjustRate(delayNanos, cpuMeter.measureIdleShare());
+    }
+
+    private synchronized void adjustRate(long delayNanos, double latestIdleShare) {
         long nowNanos = getNowNanos();
-        if (delayNanos <= ServiceLimits.WRITE_LATENCY_NANOS || !hasForegroundWork()) {
-            bytesPerSecond *= hasDelayedWork ? INCREASE_FACTOR : 1;
+        idleShare += IDLE_SAMPLE_WEIGHT * (latestIdleShare - idleShare);
+        if (delayNanos <= computeToleratedDelayNanos() || !hasForegroundWork()) {
+            double spareShare = Math.max(0, latestIdleShare - MIN_SPARE_IDLE_SHARE);
+            bytesPerSecond *= hasDelayedWork ? 1 + MIN_INCREASE + INCREASE_PER_IDLE_SHARE * spareShare : 1;
         } else if (nowNanos - delayNanos >= lastDecreaseNanos) { // One stall delays the probes of all shards.
             lastDecreaseNanos = nowNanos;
             bytesPerSecond = Math.max(minimumRates.scanRate(), bytesPerSecond / 2);
+            recordLimit(hasSpareCpu() ? MaintenanceLimit.LATENCY : MaintenanceLimit.CPU);
         }
         hasDelayedWork = isRateLimiting();
+    }
+
+    private long computeToleratedDelayNanos() {
+        long noiseNanos = hasSpareCpu() ? BASELINE_FACTOR * baseline.getPercentileNanos() : 0;
+        return Math.clamp(noiseNanos, ServiceLimits.WRITE_LATENCY_NANOS, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
     }
 
     /** Cleanup hardly ever pauses on a busy node, so it does not hide the start of a copy. */
@@ -146,7 +216,19 @@ public final class MaintenanceBucket {
         if (waiter.deadlineNanos() <= nowNanos) {
             overdueChunksPaidNanos += costNanos;
         }
+        recordCost(chunk.costBytes(), nowNanos);
         chunk.loop().execute(chunk.next());
+    }
+
+    /** Work at the minimum rate is part of the baseline. So a node that noise has slowed to that rate learns the noise, and speeds up again. */
+    private void recordCost(long costBytes, long nowNanos) {
+        chargedBytes += costBytes;
+        long costNanos = (long) (costBytes * 1e9 / minimumRates.restoreRate());
+        paidAtMinRateNanos = Math.max(paidAtMinRateNanos, nowNanos) + costNanos;
+        if (paidAtMinRateNanos - nowNanos > ServiceLimits.MAX_QUEUE_DELAY_NANOS) {
+            paidAtMinRateNanos = nowNanos;
+            baselineStartNanos = nowNanos + AFTEREFFECT_NANOS;
+        }
     }
 
     private void scheduleTimer(Waiter waiter, long nowNanos) {

@@ -9,7 +9,7 @@ import io.rangeview.storage.log.RaftLog;
  * enough, because that work also uses the event loop, the flush threads and the disk. Only the shard's event loop calls it.
  *
  * <p>While there is such work, a probe repeatedly passes through the queues that a client's write passes through on this
- * node: the event loop, the foreground workers and the log's sync. Its delay sets the bucket's rate. Clients' latency would
+ * node: the event loop, the foreground workers and the log's sync. Its delay and the idle CPU time set the bucket's rate. Clients' latency would
  * be the wrong input, since it mostly describes other nodes. See journal/design/maintenance-pacing.md.
  */
 public final class MaintenanceBudget {
@@ -41,9 +41,19 @@ public final class MaintenanceBudget {
         this.pause = new MaintenancePause(runtime.getNowNanos());
     }
 
-    /** Takes a periodic sample of how far live writes are behind, in this shard's queues or in any view range. */
-    public void recordWriteLag(long lagNanos) {
-        pause.addSample(runtime.getNowNanos(), lagNanos >= MIN_PAUSE_LAG_NANOS && bucket.hasForegroundWork());
+    /**
+     * Takes a periodic sample of the load. Some range of a large cluster nearly always lags a little, so a node with idle CPU time pauses for
+     * that only once writes are refused.
+     *
+     * @param probeNanos the delay of the shard's latest periodic {@link QueueProbe}
+     * @param localLagNanos how far live writes are behind in this shard's queues
+     * @param viewLagNanos the highest lag of a view range
+     */
+    public void recordLoad(long probeNanos, long localLagNanos, long viewLagNanos) {
+        bucket.recordPeriodicProbe(probeNanos);
+        boolean areWritesBehind = localLagNanos >= MIN_PAUSE_LAG_NANOS
+                || viewLagNanos >= (bucket.hasSpareCpu() ? ServiceLimits.MIN_REFUSAL_LAG_NANOS : MIN_PAUSE_LAG_NANOS);
+        pause.addSample(runtime.getNowNanos(), areWritesBehind && bucket.hasForegroundWork());
     }
 
     /** Sets the distance of the farthest site. A replicated write covers it twice without being slow. */
@@ -64,6 +74,9 @@ public final class MaintenanceBudget {
     /** As {@link #paceRead}, for a chunk that was written to {@code store}. It leaves room there for clients' writes. */
     public void paceWrite(MaintenancePriority priority, Store store, long byteCount, long rowCount, Runnable next) {
         boolean delaysClients = store.hasWriteBacklog() && bucket.hasForegroundWork();
+        if (delaysClients) {
+            bucket.recordLimit(MaintenanceLimit.STORE_BACKLOG);
+        }
         if (delaysClients && (store.isNearWriteStall() || store.isFlushLagging())) {
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> paceWrite(priority, store, byteCount, rowCount, next));
         } else {
@@ -101,6 +114,7 @@ public final class MaintenanceBudget {
         if (pause.isPaused()
                 && chunk.priority() != MaintenancePriority.SECOND_COPY
                 && runtime.getNowNanos() - deadlineNanos < 0) {
+            bucket.recordLimit(MaintenanceLimit.WRITE_LAG);
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> addChunkAfterPause(chunk, deadlineNanos));
             return;
         }

@@ -88,7 +88,11 @@ public final class Node {
 
     public CompletableFuture<NodeStatus> getLocalStatus() {
         NodeStatusBuilder builder = new NodeStatusBuilder(
-                environment, gate, shards.getFirst().getCounters(), metadataService.getMetadata());
+                environment,
+                gate,
+                shards.getFirst().getCounters(),
+                shards.getFirst().getMaintenanceBucket(),
+                metadataService.getMetadata());
         return this.<NodeStatusBuilder.ShardStatus>callShards(
                         (shard, future) -> future.complete(builder.describeShard(shard)))
                 .thenApply(shardStatuses -> builder.buildStatus(

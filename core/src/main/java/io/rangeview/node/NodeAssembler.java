@@ -78,7 +78,7 @@ final class NodeAssembler implements ViewReplicaControl {
         this.environment = environment;
         this.gate = new ViewGate(shardCount);
         this.maintenanceBucket =
-                new MaintenanceBucket(environment.shards().getFirst().clock());
+                new MaintenanceBucket(environment.shards().getFirst().clock(), environment.cpuMeter());
         var memory = new MemoryAccounts(environment.options().memoryBytesPerShard() * shardCount, shardCount);
         this.sharedState = new Shard.SharedState(
                 memory,

@@ -2,6 +2,7 @@ package io.rangeview.node;
 
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.MetadataOptions;
+import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
@@ -36,4 +37,5 @@ public record NodeEnvironment(
         String scratchLocation,
         BiConsumer<Schema, Schema> restoreLimitCheck,
         JitCompiler compiler,
+        CpuMeter cpuMeter,
         NodeOptions options) {}

@@ -4,6 +4,7 @@ import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.RowData;
+import io.rangeview.flow.MaintenanceLimit;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDiskStalled the result of its {@code DiskStallDetector}s
  * @param retainedBytesByTableId the disk space of dropped and truncated tables
  * @param unreachableNodeIds the members that it has no connection to, whether or not they are up. Release 0.4.0 lists none
+ * @param maintenance {@link MaintenanceState#UNKNOWN} up to release 0.5.0
  */
 public record NodeStatus(
         long nodeId,
@@ -53,10 +55,23 @@ public record NodeStatus(
         List<NodeFailure> nodeFailures,
         boolean isDiskStalled,
         Map<Integer, Long> retainedBytesByTableId,
-        List<Long> unreachableNodeIds) {
-
+        List<Long> unreachableNodeIds,
+        MaintenanceState maintenance) {
     public NodeStatus {
         unreachableNodeIds = Objects.requireNonNullElse(unreachableNodeIds, List.of());
+        maintenance = Objects.requireNonNullElse(maintenance, MaintenanceState.UNKNOWN);
+    }
+
+    /**
+     * The node's budget for restores, builds, scrubs and cleanup.
+     *
+     * @param chargedBytes the cost of that work so far, in the unit of the budget
+     * @param isSlow whether a shard has handed over its work, because it is slower than its peers
+     * @param expiryLagMillis the age of the oldest expired row that its base replicas have not removed, or 0
+     */
+    public record MaintenanceState(
+            long bytesPerSecond, long chargedBytes, MaintenanceLimit limit, boolean isSlow, long expiryLagMillis) {
+        public static final MaintenanceState UNKNOWN = new MaintenanceState(0, 0, MaintenanceLimit.NONE, false, 0);
     }
 
     /**
@@ -243,7 +258,8 @@ public record NodeStatus(
                 nodeFailures,
                 isDiskStalled,
                 retainedBytesByTableId,
-                unreachableNodeIds);
+                unreachableNodeIds,
+                maintenance);
     }
 
     /** Returns the number of such errors that this node has sent to clients. */
@@ -273,6 +289,7 @@ public record NodeStatus(
                 nodeFailures,
                 isDiskStalled,
                 retainedBytesByTableId,
-                unreachableNodeIds);
+                unreachableNodeIds,
+                maintenance);
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.LatencyHistogram;
@@ -37,7 +38,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Builds one {@link NodeStatus}, of the views and ranges in {@code metadata}. */
-record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters counters, ClusterMetadata metadata) {
+record NodeStatusBuilder(
+        NodeEnvironment environment,
+        ViewGate gate,
+        Counters counters,
+        MaintenanceBucket maintenanceBucket,
+        ClusterMetadata metadata) {
     /** One shard's part of the status. */
     record ShardStatus(
             List<NodeStatus.Replica> replicas,
@@ -46,6 +52,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
             Map<Access, LatencyHistogram> latencies,
             PartitionReport partitions,
             boolean isDiskStalled,
+            boolean isSlow,
+            long expiryLagMillis,
             List<Long> unreachableNodeIds) {}
 
     /** One shard's part of a view's status. */
@@ -90,6 +98,8 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 statistics.getLatencies(),
                 describePartitions(shard),
                 shard.getRaftHost().getStallDetector().isStalled(),
+                shard.isSlow(),
+                computeExpiryLagMillis(shard),
                 metadata.members().stream()
                         .map(Member::getId)
                         .filter(nodeId -> !environment
@@ -140,7 +150,24 @@ record NodeStatusBuilder(NodeEnvironment environment, ViewGate gate, Counters co
                 nodeFailures,
                 shardStatuses.stream().anyMatch(ShardStatus::isDiskStalled),
                 retainedBytesByTableId,
-                shardStatuses.getFirst().unreachableNodeIds());
+                shardStatuses.getFirst().unreachableNodeIds(),
+                new NodeStatus.MaintenanceState(
+                        (long) maintenanceBucket.getBytesPerSecond(),
+                        maintenanceBucket.getChargedBytes(),
+                        maintenanceBucket.getLimit(),
+                        shardStatuses.stream().anyMatch(ShardStatus::isSlow),
+                        shardStatuses.stream()
+                                .mapToLong(ShardStatus::expiryLagMillis)
+                                .max()
+                                .orElse(0)));
+    }
+
+    private long computeExpiryLagMillis(Shard shard) {
+        long nowMicros = getRuntime().clusterClock().getTimeMicros();
+        return TimeUnit.MICROSECONDS.toMillis(shard.getReplicas().listReplicas().stream()
+                .mapToLong(replica -> replica.getPendingWork().computeExpiryLagMicros(nowMicros))
+                .max()
+                .orElse(0));
     }
 
     private NodeStatus.ClockState describeClock() {

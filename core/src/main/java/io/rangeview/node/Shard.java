@@ -306,6 +306,14 @@ final class Shard {
         return maintenanceBudget;
     }
 
+    MaintenanceBucket getMaintenanceBucket() {
+        return shared.maintenanceBucket();
+    }
+
+    boolean isSlow() {
+        return health.isSlow(runtime.nodeId());
+    }
+
     ShardStatistics getStatistics() {
         return statistics;
     }
@@ -471,7 +479,7 @@ final class Shard {
             lagMeter.recordAbsence();
         }
         loads.publishReport(load, metadata.ranges());
-        maintenanceBudget.recordWriteLag(Math.max(queueLagNanos, loads.getMaxViewLagNanos()));
+        maintenanceBudget.recordLoad(health.getQueueNanos(), queueLagNanos, loads.getMaxViewLagNanos());
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());
         maintenanceBudget.setDistanceNanos(distanceNanos);
         coordinator.setDistanceNanos(distanceNanos);

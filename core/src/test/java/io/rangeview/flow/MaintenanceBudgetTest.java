@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.WorkerPool;
@@ -23,10 +24,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MaintenanceBudgetTest {
     private static final long MILLISECOND = 1_000_000;
@@ -35,13 +38,16 @@ final class MaintenanceBudgetTest {
     private final Simulator simulator = new Simulator(1);
     private final SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
     private final SimulatedClock clock = new SimulatedClock(simulator);
-    private final MaintenanceBucket bucket = new MaintenanceBucket(clock);
+    private final MaintenanceBucket bucket = new MaintenanceBucket(clock, new FakeCpuMeter());
     private final RaftLog raftLog = new SimulatedProcess(
                     new SimulatedNetwork(simulator), SimulatedNetwork.getAddress(0), new SimulatedDisk(simulator), 1)
             .getRaftLog();
     private final MaintenanceBudget budget = createBudget();
     private final Map<MaintenancePriority, Long> copiedBytes = new EnumMap<>(MaintenancePriority.class);
     private long workerDelayNanos = MILLISECOND;
+    private LongSupplier extraDelaySupplier = () -> 0;
+    private double idleShare;
+    private long viewLagNanos;
 
     @Test
     void doesNotLimitWorkWhoseQueuesDelayNoClient() {
@@ -189,8 +195,65 @@ final class MaintenanceBudgetTest {
         assertThat(measureBytesPerSecond(RESTORE)).isBetween(29 * MIB, 40 * MIB);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void ignoresLatencyNoiseWhileCpusAreIdle(int secondsBeforeCopy) {
+        var random = new SplittableRandom(1);
+        extraDelaySupplier = () -> random.nextInt(3) == 0 ? random.nextLong(40, 120) * MILLISECOND : 0;
+        idleShare = 0.3;
+        recordClientRequests();
+        recordPeriodicLoad();
+        simulator.runFor(Duration.ofSeconds(secondsBeforeCopy));
+
+        copyChunks(budget, REBUILD);
+
+        assertThat(measureBytesPerSecond(REBUILD)).isGreaterThan(1000 * MIB);
+        assertThat(bucket.getLimit()).isEqualTo(MaintenanceLimit.NONE);
+        idleShare = 0;
+        assertThat(measureBytesPerSecond(REBUILD)).isLessThan(20 * MIB);
+        assertThat(bucket.getLimit()).isEqualTo(MaintenanceLimit.CPU);
+    }
+
+    /** The disk takes 200 MiB/s. */
+    @Test
+    void slowsDownForDelaysThatItCausesAlthoughCpusAreIdle() {
+
+        idleShare = 0.5;
+        recordClientRequests();
+        recordPeriodicLoad();
+        simulator.runFor(Duration.ofSeconds(30));
+
+        copyChunks(budget, REBUILD);
+        extraDelaySupplier = () -> bucket.getBytesPerSecond() > 200 * MIB ? 60 * MILLISECOND : 0;
+        simulator.runFor(Duration.ofMinutes(2));
+
+        assertThat(measureBytesPerSecond(REBUILD)).isBetween(100 * MIB, 220 * MIB);
+        assertThat(bucket.getLimit()).isEqualTo(MaintenanceLimit.LATENCY);
+    }
+
+    @Test
+    void pausesForTheLagOfOtherNodesOnlyOnceItRefusesWritesWhileCpusAreIdle() {
+        idleShare = 0.5;
+        recordClientRequests();
+        recordPeriodicLoad();
+        copyChunks(budget, REBUILD);
+        simulator.runFor(Duration.ofSeconds(1));
+
+        viewLagNanos = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+        assertThat(measureBytesPerSecond(REBUILD)).isGreaterThan(1000 * MIB);
+
+        viewLagNanos = ServiceLimits.MIN_REFUSAL_LAG_NANOS;
+        assertThat(measureBytesPerSecond(REBUILD)).isLessThanOrEqualTo(MIB);
+        assertThat(bucket.getLimit()).isEqualTo(MaintenanceLimit.WRITE_LAG);
+    }
+
+    private void recordPeriodicLoad() {
+        budget.recordLoad(workerDelayNanos + extraDelaySupplier.getAsLong(), 0, viewLagNanos);
+        simulator.schedule(LoadDirectory.TICK_NANOS, this::recordPeriodicLoad);
+    }
+
     private void recordLaggingWrites() {
-        budget.recordWriteLag(ServiceLimits.MIN_REFUSAL_LAG_NANOS);
+        budget.recordLoad(workerDelayNanos, ServiceLimits.MIN_REFUSAL_LAG_NANOS, 0);
         simulator.schedule(LoadDirectory.TICK_NANOS, this::recordLaggingWrites);
     }
 
@@ -235,6 +298,18 @@ final class MaintenanceBudgetTest {
         return copiedBytes.getOrDefault(priority, 0L);
     }
 
+    private final class FakeCpuMeter implements CpuMeter {
+        @Override
+        public int getCpuCount() {
+            return 1;
+        }
+
+        @Override
+        public double measureIdleShare() {
+            return idleShare;
+        }
+    }
+
     private final class DirectRuntime implements EventLoop, WorkerPool {
         @Override
         public void execute(Runnable task) {
@@ -253,7 +328,7 @@ final class MaintenanceBudgetTest {
 
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-            simulator.schedule(workerDelayNanos, () -> callback.accept(task.get()));
+            simulator.schedule(workerDelayNanos + extraDelaySupplier.getAsLong(), () -> callback.accept(task.get()));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import io.rangeview.runtime.CpuMeter;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The one CPU core of a simulated process. Its tasks run in the order in which they became ready, each after the CPU
  * time of the one before it has passed. All work is free until {@link #setCostFactor} is called.
  */
-public final class SimulatedProcessor {
+public final class SimulatedProcessor implements CpuMeter {
+    private static final long IDLE_SAMPLE_NANOS = 80_000_000;
     private static final long TASK_NANOS = 3_000;
     private static final long MESSAGE_NANOS = 3_000;
     private static final long PACKET_NANOS = 15_000;
@@ -21,6 +23,10 @@ public final class SimulatedProcessor {
     private double costFactor;
     private long idleAtNanos;
     private long usedNanos;
+    private long busyNanos;
+    private long sampledBusyNanos;
+    private long sampleNanos;
+    private double idleShare;
     private @Nullable LongConsumer taskTimeListener;
 
     SimulatedProcessor(Simulator simulator, Consumer<Runnable> taskRunner) {
@@ -36,6 +42,22 @@ public final class SimulatedProcessor {
     /** Returns the CPU time of all work so far, as it would be at a cost factor of 1. */
     public long getUsedNanos() {
         return usedNanos;
+    }
+
+    @Override
+    public int getCpuCount() {
+        return 1;
+    }
+
+    @Override
+    public double measureIdleShare() {
+        long elapsedNanos = simulator.getNowNanos() - sampleNanos;
+        if (elapsedNanos >= IDLE_SAMPLE_NANOS) {
+            idleShare = Math.max(0, 1 - (double) (busyNanos - sampledBusyNanos) / elapsedNanos);
+            sampledBusyNanos = busyNanos;
+            sampleNanos += elapsedNanos;
+        }
+        return idleShare;
     }
 
     /** Passes the real duration of each task to {@code listener}. That is for profiling, and does not affect the run. */
@@ -82,6 +104,7 @@ public final class SimulatedProcessor {
 
     private void chargeTime(long nanos) {
         usedNanos += nanos;
+        busyNanos += (long) (nanos * costFactor);
         idleAtNanos = Math.max(idleAtNanos, simulator.getNowNanos()) + (long) (nanos * costFactor);
     }
 }

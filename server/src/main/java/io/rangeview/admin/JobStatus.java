@@ -2,6 +2,7 @@ package io.rangeview.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param location of a backup or restore, whose {@code rebuiltRows} and {@code scannedBytes} are what it has copied
  * @param backup the name of the backup at {@code location}; empty if the job has none
  * @param notice how the result of a restore differs from its backup, if it may
+ * @param nodes their parts of the current phase, from the least advanced node on; empty for a job that has ended, a backup or a restore
  */
 public record JobStatus(
         long id,
@@ -44,7 +46,25 @@ public record JobStatus(
         boolean fullRepair,
         @Nullable String location,
         @Nullable String backup,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String notice) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String notice,
+        List<NodeProgress> nodes) {
+    public JobStatus {
+        nodes = Objects.requireNonNullElse(nodes, List.of()); // Release 0.5.0 lists none.
+    }
+
+    /**
+     * One node's part of a job's current phase.
+     *
+     * @param delayCause why an unfinished node is not faster, if that is known. Only the cluster's status states it
+     */
+    public record NodeProgress(
+            String address,
+            boolean finished,
+            int completedUnitCount,
+            int totalUnitCount,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String delayCause) {}
 
     public boolean hasEnded() {
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");

@@ -9,7 +9,9 @@ import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.runtime.LinuxCpuMeter;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.server.backup.LocationStorage;
 import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
@@ -19,6 +21,7 @@ import io.rangeview.storage.buffer.RocksStores;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Translates a node's configuration into the options of its protocol logic. */
@@ -66,6 +69,7 @@ final class NodeEnvironmentFactory {
                 directory.clearScratchDirectory().toString(),
                 RestoreLimits::checkLimits,
                 new HotSpotCompiler(),
+                new LinuxCpuMeter(new SystemClock(), Path.of("/")),
                 createNodeOptions());
     }
 

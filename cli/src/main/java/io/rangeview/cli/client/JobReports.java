@@ -1,6 +1,7 @@
 package io.rangeview.cli.client;
 
 import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.JobStatus.NodeProgress;
 import io.rangeview.cli.console.Quantities;
 import io.rangeview.cli.console.TextTable;
 import java.io.PrintWriter;
@@ -50,6 +51,36 @@ public final class JobReports {
         table.printTable(output);
     }
 
+    /** Prints each node's part of the job's current phase, if it has such parts. */
+    public static void printNodes(JobStatus job, PrintWriter output) {
+        if (job.nodes().isEmpty()) {
+            return;
+        }
+        var table = new TextTable("node", "units", "state", "delayed because");
+        for (NodeProgress node : job.nodes()) {
+            table.addRow(
+                    node.address(),
+                    formatUnits(node),
+                    node.finished() ? "finished" : "unfinished",
+                    Objects.requireNonNullElse(node.delayCause(), ""));
+        }
+        table.printTable(output);
+    }
+
+    private static String formatUnits(NodeProgress node) {
+        return node.completedUnitCount() + " of " + node.totalUnitCount();
+    }
+
+    /** Returns nothing while no node has reported, or if the job has only one. */
+    private static String describeLastNode(JobStatus job) {
+        if (job.nodes().size() < 2 || job.totalUnitCount() == 0) {
+            return "";
+        }
+        NodeProgress node = job.nodes().getFirst();
+        return "; node " + node.address() + " is last with " + formatUnits(node)
+                + (node.delayCause() == null ? "" : ": " + node.delayCause());
+    }
+
     private static String formatKind(JobStatus job) {
         return job.kind().toLowerCase(Locale.ROOT) + (job.dryRun() ? " (dry run)" : "");
     }
@@ -59,6 +90,6 @@ public final class JobReports {
             return Quantities.formatBytes(job.scannedBytes()) + " to " + job.location();
         }
         String phase = job.phaseCount() > 1 ? "phase " + (job.phase() + 1) + " of " + job.phaseCount() + ", " : "";
-        return phase + job.completedUnitCount() + " of " + job.totalUnitCount() + " units";
+        return phase + job.completedUnitCount() + " of " + job.totalUnitCount() + " units" + describeLastNode(job);
     }
 }

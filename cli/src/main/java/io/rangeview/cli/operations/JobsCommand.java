@@ -1,5 +1,6 @@
 package io.rangeview.cli.operations;
 
+import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
@@ -18,7 +19,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "jobs",
         description = {
-            "List, watch, pause, resume or cancel builds, repairs, backups and restores.",
+            "List, show, watch, pause, resume or cancel builds, repairs, backups and restores.",
             "Jobs live in the cluster and outlast the command that started them. The default action is list."
         })
 public final class JobsCommand extends BaseCommand {
@@ -43,6 +44,20 @@ public final class JobsCommand extends BaseCommand {
             getOutput().println("No jobs.");
         } else {
             JobReports.printJobs(jobs, getOutput());
+        }
+    }
+
+    @Command(name = "show", description = "Show each node's progress of a job, and what delays it.")
+    void showJob(@Parameters(paramLabel = "JOB", description = "A job id.") long jobId) throws IOException {
+        AdminClient client = connection.createClusterClient().connectToLiveNode();
+        JobStatus knownJob = client.getJob(jobId);
+        JobStatus job = client.getStatus().jobs().stream()
+                .filter(listedJob -> listedJob.id() == jobId)
+                .findFirst()
+                .orElse(knownJob);
+        printJob(job);
+        if (!isJson) {
+            JobReports.printNodes(job, getOutput());
         }
     }
 

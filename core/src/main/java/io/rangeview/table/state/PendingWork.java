@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,11 @@ public final class PendingWork implements Encodable {
             Set<Integer> deleteTableIds, boolean hasSweeps, long nextExpirySeconds, List<BatchLog.Key> batches) {
         public boolean hasDeletes() {
             return !deleteTableIds.isEmpty();
+        }
+
+        /** Returns for how long the oldest entry of the expiry index has been due, or 0. */
+        public long computeExpiryLagMicros(long nowMicros) {
+            return Math.max(0, nowMicros - TimeUnit.SECONDS.toMicros(nextExpirySeconds));
         }
 
         public boolean isEmpty() {

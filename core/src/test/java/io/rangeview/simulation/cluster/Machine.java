@@ -111,6 +111,7 @@ public final class Machine {
                     @Override
                     public void setPriority(ThreadPriority priority) {} // The simulation has no compiler threads.
                 },
+                process.getProcessor(),
                 shape.options());
         Node.start(environment).thenAccept(startedNode -> {
             node = startedNode;

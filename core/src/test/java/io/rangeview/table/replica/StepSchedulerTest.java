@@ -34,7 +34,8 @@ final class StepSchedulerTest {
                 .scheduleRepeatedly(
                         LoadDirectory.TICK_NANOS,
                         () -> loads.publishReport(new LoadReport(lagNanos, NodePhase.SERVING, 100), ranges));
-        var budget = new MaintenanceBudget(new MaintenanceBucket(runtime.clock()), runtime, process.getRaftLog());
+        var budget = new MaintenanceBudget(
+                new MaintenanceBucket(runtime.clock(), process.getProcessor()), runtime, process.getRaftLog());
         var scheduler = new StepScheduler(runtime.loop(), budget, MaintenancePriority.REBUILD, loads);
         StepScheduler.Step step = completion -> {
             stepCount++;

@@ -66,7 +66,8 @@ final class SegmentLifecycleTest {
                 process.getTransport(0),
                 () -> metadata,
                 null,
-                new MaintenanceBudget(new MaintenanceBucket(runtime.clock()), runtime, process.getRaftLog()),
+                new MaintenanceBudget(
+                        new MaintenanceBucket(runtime.clock(), process.getProcessor()), runtime, process.getRaftLog()),
                 new Counters(),
                 new ShardStatistics(runtime),
                 _ -> false,

@@ -7,6 +7,7 @@ import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.JobStatus;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.flow.MaintenanceLimit;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.metrics.Access;
@@ -25,6 +26,7 @@ import io.rangeview.view.subscriber.SegmentCounts;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -66,6 +68,7 @@ public record NodeMetrics(
         addReplicaMetrics(metrics);
         metadata.schema().getViews().forEach(view -> addViewMetrics(metrics, view));
         addJobMetrics(metrics);
+        addMaintenanceMetrics(metrics);
         addDiskMetrics(metrics);
         addStageMetrics(metrics);
         addResourceMetrics(metrics);
@@ -237,6 +240,30 @@ public record NodeMetrics(
         }
         addLastRepairMetrics(metrics);
         addBackupMetrics(metrics);
+    }
+
+    private void addMaintenanceMetrics(MetricSet metrics) {
+        NodeStatus.MaintenanceState maintenance = status.maintenance();
+        metrics.addGauge(
+                "maintenance_budget_bytes_per_second",
+                "The limit on restores, builds, scrubs and cleanup.",
+                maintenance.bytesPerSecond());
+        metrics.addCounter(
+                "maintenance_charged_bytes",
+                "The cost of that work, in the unit of its limit.",
+                maintenance.chargedBytes());
+        for (MaintenanceLimit limit : EnumSet.complementOf(EnumSet.of(MaintenanceLimit.NONE))) {
+            metrics.addGauge(
+                    "maintenance_throttled",
+                    "1 for the cause that has held back that work in the last second.",
+                    maintenance.limit() == limit ? 1 : 0,
+                    "cause",
+                    formatConstant(limit.name()));
+        }
+        metrics.addGauge(
+                "expiry_lag_seconds",
+                "Age of the oldest expired row that the base replicas have not removed.",
+                maintenance.expiryLagMillis() / MILLIS_PER_SECOND);
     }
 
     private void addBackupMetrics(MetricSet metrics) {

@@ -138,7 +138,7 @@ final class ClusterStatusBuilder {
                 quorums.listWaits(),
                 quorums.listExclusions(),
                 views,
-                JobOperations.describeJobs(metadata),
+                JobOperations.describeJobs(metadata, statuses),
                 PartitionReport.mergeReports(
                         statuses.values().stream().map(NodeStatus::partitions).toList()),
                 Planner.isBalanced(metadata),

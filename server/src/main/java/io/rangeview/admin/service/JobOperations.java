@@ -16,8 +16,10 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.node.NodeStatus;
 import io.rangeview.schema.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,7 @@ final class JobOperations {
         if (job == null) {
             throw new AdminException(HTTP_NOT_FOUND, "job " + jobId + " does not exist");
         }
-        return describeJob(metadata, job);
+        return describeJob(metadata, job, null);
     }
 
     JobStatus setJobState(long jobId, JobState state) {
@@ -74,10 +76,17 @@ final class JobOperations {
     }
 
     static List<JobStatus> describeJobs(ClusterMetadata metadata) {
-        return metadata.jobs().stream().map(job -> describeJob(metadata, job)).toList();
+        return describeJobs(metadata, null);
     }
 
-    private static JobStatus describeJob(ClusterMetadata metadata, Job job) {
+    /** With the {@code statuses} of the live nodes, the result states what delays each node. */
+    static List<JobStatus> describeJobs(ClusterMetadata metadata, @Nullable Map<Long, NodeStatus> statuses) {
+        return metadata.jobs().stream()
+                .map(job -> describeJob(metadata, job, statuses))
+                .toList();
+    }
+
+    private static JobStatus describeJob(ClusterMetadata metadata, Job job, @Nullable Map<Long, NodeStatus> statuses) {
         JobSpecification specification = job.specification();
         BackupOptions backup = specification.backup();
         JobTotals totals = job.getTotals();
@@ -111,7 +120,8 @@ final class JobOperations {
                 specification.isFullRepair(metadata.identity().rangeCount()),
                 backup == null ? null : backup.location(),
                 backup == null ? null : backup.backupName(),
-                HiddenKeyspace.describeRename(job, metadata.schema()));
+                HiddenKeyspace.describeRename(job, metadata.schema()),
+                JobNodes.listNodes(metadata, job, statuses));
     }
 
     private static @Nullable String getViewName(ClusterMetadata metadata, JobSpecification specification) {

@@ -61,7 +61,8 @@ class JobEstimatorTest {
                 false,
                 null,
                 null,
-                null);
+                null,
+                List.of());
         return estimator.estimateJobs(List.of(job), _ -> List.of(), nowMillis).getFirst();
     }
 }

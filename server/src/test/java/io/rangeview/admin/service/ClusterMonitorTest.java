@@ -258,6 +258,7 @@ class ClusterMonitorTest {
                         List.of(),
                         false,
                         Map.of(),
-                        List.of()));
+                        List.of(),
+                        NodeStatus.MaintenanceState.UNKNOWN));
     }
 }

@@ -468,6 +468,7 @@ class ClusterStatusBuilderTest {
                         List.of(),
                         isDiskStalled,
                         Map.of(),
-                        List.of()));
+                        List.of(),
+                        NodeStatus.MaintenanceState.UNKNOWN));
     }
 }

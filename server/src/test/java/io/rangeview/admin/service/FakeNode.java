@@ -165,7 +165,8 @@ final class FakeNode implements AdministeredNode, MetadataService {
                 List.of(),
                 false,
                 Map.of(),
-                List.of());
+                List.of(),
+                NodeStatus.MaintenanceState.UNKNOWN);
     }
 
     @Override

@@ -196,6 +196,7 @@ final class LargeCluster {
                 nodeId == 1 ? List.of(new NodeFailure(DOWN_NODE_ID, 60_000, 240_000L)) : List.of(),
                 false,
                 Map.of(),
-                List.of());
+                List.of(),
+                NodeStatus.MaintenanceState.UNKNOWN);
     }
 }
