@@ -27,6 +27,11 @@ public abstract class ForwardingRangeStore implements RangeStore {
     }
 
     @Override
+    public @Nullable ResidentAccess openResidentAccess() {
+        return stores.openResidentAccess();
+    }
+
+    @Override
     public void flush() {
         stores.flush();
     }

@@ -2,6 +2,7 @@ package io.rangeview.storage;
 
 import io.rangeview.schema.KeyRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered key-value store without a write-ahead log. Thread-safe. Methods block unless they say otherwise, and throw
@@ -35,6 +36,11 @@ public interface Store extends StoreReader {
     /** As {@link #openSnapshot}, but scans of rows use and fill the scan cache. No other read uses that cache. */
     default StoreSnapshot openCachingSnapshot() {
         return openSnapshot();
+    }
+
+    /** Returns a new access for one thread, or null if every read and write of this store may block. Never blocks. */
+    default @Nullable ResidentAccess openResidentAccess() {
+        return null;
     }
 
     /** Returns when all earlier writes are durable. Cheap when they already are. */

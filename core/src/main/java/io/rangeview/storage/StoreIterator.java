@@ -1,6 +1,7 @@
 package io.rangeview.storage;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 
 /** A cursor over a key range that starts before the first record. One thread uses it at a time. */
 public interface StoreIterator extends AutoCloseable {
@@ -13,6 +14,12 @@ public interface StoreIterator extends AutoCloseable {
 
     /** Returns the current key. The array stays valid after {@link #next}. */
     byte[] getKey();
+
+    /** Makes {@code key} refer to the current key until {@link #next} or {@link #close}, and returns it. Its array must not be changed. */
+    default ByteSlice borrowKey(ByteSlice key) {
+        byte[] array = getKey();
+        return key.setBytes(array, 0, array.length);
+    }
 
     /** Returns the current value. The array stays valid after {@link #next}. */
     byte[] getValue();
