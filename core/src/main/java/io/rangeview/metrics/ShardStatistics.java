@@ -2,14 +2,13 @@ package io.rangeview.metrics;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +61,10 @@ public final class ShardStatistics {
     }
 
     /** Records the rows of a live frame. */
-    public <T> void recordViewWrites(List<T> mutations, Function<T, byte[]> keyGetter) {
+    public void recordViewWrite(ByteSlice key) {
         PartitionSampler sampler = getSampler(Access.VIEW_WRITE);
-        for (int index = 0; index < mutations.size(); index++) {
-            if (sampler.countAccess()) {
-                sampler.addSample(PartitionId.fromRowKey(keyGetter.apply(mutations.get(index))));
-            }
+        if (sampler.countAccess()) {
+            sampler.addSample(PartitionId.fromRowKey(key.toByteArray()));
         }
     }
 

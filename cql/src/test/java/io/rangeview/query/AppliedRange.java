@@ -161,15 +161,16 @@ final class AppliedRange {
         // What a replica sends must decode.
         ChangeLogRecord.decode(batch.record().toBytes());
         batch.deltas()
+                .decodeDeltas()
                 .forEach(delta ->
                         RowMutation.readFrom(new ByteReader(delta.mutation().toBytes())));
-        batch.deltas().stream()
+        batch.deltas().decodeDeltas().stream()
                 .map(delta -> delta.mutation())
                 .filter(row -> row.baseKeyHash() != RowMutation.NO_HASH)
                 .forEach(row -> keyChangesByMicros
                         .computeIfAbsent(nowMicros, _ -> new ArrayList<>())
                         .add(new ViewKeyChange(row.key(), row.getRowId(), row.record() == null)));
-        viewDeltaCount += batch.deltas().size();
+        viewDeltaCount += batch.deltas().decodeDeltas().size();
         return batch.outcomes();
     }
 

@@ -176,7 +176,7 @@ final class ChangeRecorder {
         return streamAppender;
     }
 
-    List<ViewDelta> getDeltas() {
+    ViewDeltas getDeltas() {
         return deltas.getDeltas();
     }
 

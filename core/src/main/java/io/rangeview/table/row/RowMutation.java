@@ -94,10 +94,14 @@ public record RowMutation(
 
     /** Returns the bits of {@link #baseKeyHash} that do not depend on the view. */
     public long getRowId() {
+        return getRowId(baseKeyHash);
+    }
+
+    public static long getRowId(long baseKeyHash) {
         return baseKeyHash >>> 2;
     }
 
-    public boolean mayMoveWithinPartition() {
+    public static boolean mayMoveWithinPartition(long baseKeyHash) {
         return (baseKeyHash & 1) != 0;
     }
 

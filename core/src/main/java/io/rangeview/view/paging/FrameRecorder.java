@@ -64,8 +64,9 @@ public final class FrameRecorder {
             addGap(baseRange, viewRanges, frame);
             return;
         }
-        for (int index = 0; index < frame.mutations().size(); index++) {
-            RowMutation mutation = frame.mutations().get(index);
+        List<RowMutation> mutations = frame.mutations().toMutations();
+        for (int index = 0; index < mutations.size(); index++) {
+            RowMutation mutation = mutations.get(index);
             if (!keys.containsKey(mutation.key())) {
                 continue;
             }
@@ -119,7 +120,8 @@ public final class FrameRecorder {
     }
 
     private void addGap(int baseRange, BitSet viewRanges, StreamEvent.Frame frame) {
-        boolean hasSelectedRows = frame.mutations().stream().anyMatch(mutation -> keys.containsKey(mutation.key()));
+        boolean hasSelectedRows =
+                frame.mutations().toMutations().stream().anyMatch(mutation -> keys.containsKey(mutation.key()));
         if ((hasSelectedRows || frame.kind() != FrameKind.LIVE) && tryReserveBytes(viewRanges.size() / Byte.SIZE)) {
             gaps.add(new Gap(
                     baseRange, viewRanges, frame.fromCursor(), frame.position().highWaterMark(), hasSelectedRows));

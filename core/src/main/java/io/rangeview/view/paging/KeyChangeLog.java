@@ -1,10 +1,12 @@
 package io.rangeview.view.paging;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.CutKeys;
 import io.rangeview.request.CutOperation;
 import io.rangeview.request.ViewKeyChange;
+import io.rangeview.table.apply.FeedRow;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,19 +46,18 @@ public final class KeyChangeLog {
         };
     }
 
-    /** Takes the rows of a live frame. */
-    public synchronized void addRows(List<RowMutation> rows, long nowMicros) {
+    /** Takes a row of a live frame. */
+    public synchronized void addRow(FeedRow row, long nowMicros) {
         latestMicros = Math.max(latestMicros, nowMicros);
-        for (RowMutation row : rows) {
-            if (row.baseKeyHash() != RowMutation.NO_HASH) {
-                writer.writeLong(nowMicros)
-                        .writeLong(row.getRowId())
-                        .writeBoolean(row.record() == null)
-                        .writeBytes(row.key());
-            }
-            if (writer.getLength() >= CHUNK_BYTES) {
-                finishChunk();
-            }
+        if (row.getBaseKeyHash() != RowMutation.NO_HASH) {
+            ByteSlice key = row.getKey();
+            writer.writeLong(nowMicros)
+                    .writeLong(RowMutation.getRowId(row.getBaseKeyHash()))
+                    .writeBoolean(row.isDelete());
+            writer.writeVarLong(key.getLength()).writeRaw(key.getArray(), key.getOffset(), key.getLength());
+        }
+        if (writer.getLength() >= CHUNK_BYTES) {
+            finishChunk();
         }
     }
 

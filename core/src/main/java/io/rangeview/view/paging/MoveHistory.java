@@ -6,7 +6,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.row.Hashes;
-import io.rangeview.table.row.RowMutation;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -133,14 +132,10 @@ public final class MoveHistory {
     }
 
     /** Records the deletes among the {@code rows} of a live frame. */
-    public synchronized void recordDeletes(List<RowMutation> rows, long nowMicros) {
-        for (RowMutation row : rows) {
-            if (row.record() == null) {
-                PartitionId partition = PartitionId.fromKey(row.key());
-                advanceTime(deleteMicrosBySlot, partition, nowMicros);
-                advanceTime(deleteMicrosByViewId, partition.viewId(), nowMicros);
-            }
-        }
+    public synchronized void recordDelete(byte[] key, long nowMicros) {
+        PartitionId partition = PartitionId.fromKey(key);
+        advanceTime(deleteMicrosBySlot, partition, nowMicros);
+        advanceTime(deleteMicrosByViewId, partition.viewId(), nowMicros);
     }
 
     public synchronized void recordCatchUp(int viewId, long nowMicros) {

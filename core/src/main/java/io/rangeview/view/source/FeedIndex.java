@@ -2,7 +2,7 @@ package io.rangeview.view.source;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.table.apply.ViewDelta;
+import io.rangeview.table.apply.ViewDeltas;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,14 +37,14 @@ final class FeedIndex {
     }
 
     /** Adds {@code delta} to each live feed that lacks it, and to {@code dueFeeds} the feeds that had no unsent delta. */
-    void distributeDelta(int baseRange, ViewDelta delta, long writeTimeMicros, List<OutgoingFeed> dueFeeds) {
-        Interest[][] interestsByRange = interestsByViewId.get(delta.viewId());
+    void distributeDelta(int baseRange, ViewDeltas.Cursor delta, long writeTimeMicros, List<OutgoingFeed> dueFeeds) {
+        Interest[][] interestsByRange = interestsByViewId.get(delta.getViewId());
         if (interestsByRange == null) {
             return;
         }
-        for (Interest interest : interestsByRange[delta.viewRange()]) {
+        for (Interest interest : interestsByRange[delta.getViewRange()]) {
             for (OutgoingFeed feed : interest.feedsByBaseRange.getOrDefault(baseRange, NO_FEEDS)) {
-                if (delta.index() > feed.getSubscriberCursor() && feed.addDelta(delta, writeTimeMicros)) {
+                if (delta.getIndex() > feed.getSubscriberCursor() && feed.addDelta(delta, writeTimeMicros)) {
                     dueFeeds.add(feed);
                 }
             }

@@ -1,12 +1,15 @@
 package io.rangeview.view.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.Clock;
-import io.rangeview.table.apply.ViewDelta;
+import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import java.util.ArrayList;
@@ -14,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One feed at its source. It moves through the {@link Stage}s in order, may skip any, and never returns to an earlier one: a live
@@ -39,11 +43,13 @@ final class OutgoingFeed {
     private Stage stage = Stage.VALIDATING;
     private FeedPosition position;
     private long subscriberCursor;
-    private List<RowMutation> unsentDeltas = List.of();
-    private List<Long> unsentLogIndexes = List.of();
-    private long unsentWriteTimeMicros;
+    private @Nullable OpenFrame openFrame;
+
     private int unacknowledgedFrameCount;
     private long lastPacedFrameNanos;
+
+    /** The deltas of the next live frame. */
+    private record OpenFrame(long writeTimeMicros, FrameRows rows, List<Long> logIndexes) {}
 
     enum Stage {
         /** Waits until the replica has reached the high-water mark and its chain is known to match. */
@@ -114,6 +120,9 @@ final class OutgoingFeed {
         } else if (stage == Stage.ACCEPTED && nextStage != Stage.CLOSED) {
             sender.sendDeferrable(new StreamEvent.Queued(number));
         }
+        if (nextStage == Stage.CLOSED && openFrame != null) {
+            takeOpenFrame();
+        }
         stage = nextStage;
         runAcknowledgementCallbacks();
     }
@@ -160,30 +169,38 @@ final class OutgoingFeed {
     }
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */
-    boolean addDelta(ViewDelta delta, long writeTimeMicros) {
-        boolean isFirst = unsentDeltas.isEmpty();
-        if (isFirst) {
-            unsentDeltas = new ArrayList<>(2);
-            unsentLogIndexes = new ArrayList<>(2);
-            unsentWriteTimeMicros = writeTimeMicros;
+    boolean addDelta(ViewDeltas.Cursor delta, long writeTimeMicros) {
+        OpenFrame frame = openFrame;
+        boolean isFirst = frame == null;
+        if (frame == null) {
+            frame = new OpenFrame(writeTimeMicros, new FrameRows(), new ArrayList<>(2));
+            openFrame = frame;
+            sender.addOpenFrames(1);
         }
-        unsentDeltas.add(delta.mutation());
-        unsentLogIndexes.add(delta.index());
+        frame.rows().addDelta(delta);
+        frame.logIndexes().add(delta.getIndex());
         return isFirst;
+    }
+
+    private OpenFrame takeOpenFrame() {
+        OpenFrame frame = requireNonNull(openFrame);
+        openFrame = null;
+        sender.addOpenFrames(-1);
+        return frame;
     }
 
     /** Sends the added deltas, which are all up to {@code newPosition}. */
     void sendLiveFrame(FeedPosition newPosition) {
+        OpenFrame frame = takeOpenFrame();
+        frame.rows().trimCapacity();
         sender.sendDeferrable(new StreamEvent.Frame(
                 number,
                 FrameKind.LIVE,
                 subscriberCursor,
                 newPosition,
-                unsentWriteTimeMicros,
-                unsentDeltas,
-                featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY ? unsentLogIndexes : List.of()));
-        unsentLogIndexes = List.of();
-        unsentDeltas = List.of();
+                frame.writeTimeMicros(),
+                frame.rows(),
+                featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY ? frame.logIndexes() : List.of()));
         recordSentPosition(newPosition);
     }
 

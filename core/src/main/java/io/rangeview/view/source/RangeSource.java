@@ -1,7 +1,7 @@
 package io.rangeview.view.source;
 
 import io.rangeview.schema.Table;
-import io.rangeview.table.apply.ViewDelta;
+import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.stream.FeedPosition;
@@ -44,10 +44,10 @@ final class RangeSource {
         }
 
         void addBatch(DeltaBatch batch) {
-            for (ViewDelta delta : batch.deltas()) {
-                if (delta.index() > afterIndex && delta.index() <= released.cursor()) {
+            for (ViewDeltas.Cursor delta = batch.deltas().openCursor(); delta.advanceDelta(); ) {
+                if (delta.getIndex() > afterIndex && delta.getIndex() <= released.cursor()) {
                     feedIndex.distributeDelta(replica.getRange(), delta, batch.writeTimeMicros(), dueFeeds);
-                    byteCount += delta.mutation().getByteCount();
+                    byteCount += delta.getRowBytes();
                 }
             }
             end = getReleasedEnd(batch);
@@ -180,10 +180,10 @@ final class RangeSource {
         long cursor = feed.getPosition().cursor();
         for (DeltaBatch batch : recentDeltas.listBatchesAfter(cursor)) {
             boolean hasDeltas = false;
-            for (ViewDelta delta : batch.deltas()) {
-                boolean isSubscribed = delta.viewId() == feed.getViewId()
-                        && feed.getViewRanges().get(delta.viewRange());
-                if (isSubscribed && delta.index() > cursor && delta.index() <= released.cursor()) {
+            for (ViewDeltas.Cursor delta = batch.deltas().openCursor(); delta.advanceDelta(); ) {
+                boolean isSubscribed = delta.getViewId() == feed.getViewId()
+                        && feed.getViewRanges().get(delta.getViewRange());
+                if (isSubscribed && delta.getIndex() > cursor && delta.getIndex() <= released.cursor()) {
                     hasDeltas |= feed.addDelta(delta, batch.writeTimeMicros());
                 }
             }

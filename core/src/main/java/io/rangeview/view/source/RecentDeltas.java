@@ -49,7 +49,7 @@ final class RecentDeltas {
         /** Adds the replica's next batch, whose keys and values have {@code deltaBytes}. */
         void addBatch(DeltaBatch batch, long deltaBytes) {
             long byteCount = deltaBytes
-                    + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().size() + 1);
+                    + 2L * StreamEvent.OVERHEAD_BYTES * (batch.deltas().getDeltaCount() + 1);
             if (batch.deltas().isEmpty() || byteCount > Math.min(maxBytes, AppliedBatch.MAX_DELTA_BYTES)) {
                 recordRemovalUpTo(batch.end().cursor());
                 return;
@@ -66,7 +66,7 @@ final class RecentDeltas {
         void releaseBatches(long index, Consumer<DeltaBatch> sender) {
             while (!unreleasedBatches.isEmpty()) {
                 UnreleasedBatch first = unreleasedBatches.getFirst();
-                if (first.batch().deltas().getFirst().index() <= index) {
+                if (first.batch().deltas().getFirstIndex() <= index) {
                     sender.accept(first.batch());
                 }
                 if (first.batch().end().cursor() > index) {

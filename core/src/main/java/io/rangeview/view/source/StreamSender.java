@@ -37,6 +37,7 @@ final class StreamSender {
     private final LaneState bulk = new LaneState();
     private final CoalescedTask flusher;
     private final CoalescedTask deferredFlusher;
+    private int openFrameCount;
     private boolean isFlushUrgent;
     private boolean isWaitingForCredit;
     private boolean isWaitingForTransport;
@@ -84,8 +85,17 @@ final class StreamSender {
         return streamId;
     }
 
-    /** Queues an event that may wait in the transport for other messages to the same node. */
+    /** Counts the feeds that hold released deltas which are in no queued frame yet. */
+    void addOpenFrames(int count) {
+        openFrameCount += count;
+    }
+
+    /** Queues an event that may wait in the transport for other messages to the same node. No proof or cursor may pass a delta (invariant I13). */
     void sendDeferrable(StreamEvent event) {
+        if (openFrameCount != 0 && (event instanceof StreamEvent.Proof || event instanceof StreamEvent.Cursors)) {
+            throw new IllegalStateException(
+                    "stream " + streamId + ": " + event + " would pass the deltas of " + openFrameCount + " feeds");
+        }
         long byteCount = addEvent(live, event);
         livePool.addBytes(byteCount);
         boolean mayWait =

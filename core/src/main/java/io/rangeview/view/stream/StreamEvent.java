@@ -43,7 +43,7 @@ public sealed interface StreamEvent extends Encodable {
             long fromCursor,
             FeedPosition position,
             long writeTimeMicros,
-            List<RowMutation> mutations,
+            FrameRows mutations,
             List<Long> logIndexes)
             implements StreamEvent {
         private static final FrameKind[] KINDS = FrameKind.values();
@@ -55,21 +55,19 @@ public sealed interface StreamEvent extends Encodable {
                 FeedPosition position,
                 long writeTimeMicros,
                 List<RowMutation> mutations) {
-            this(feedNumber, kind, fromCursor, position, writeTimeMicros, mutations, List.of());
-        }
-
-        /** Returns the size of the keys and values. */
-        public long countRowBytes() {
-            long byteCount = 0;
-            for (RowMutation mutation : mutations) {
-                byteCount += mutation.getByteCount();
-            }
-            return byteCount;
+            this(
+                    feedNumber,
+                    kind,
+                    fromCursor,
+                    position,
+                    writeTimeMicros,
+                    FrameRows.wrapMutations(mutations),
+                    List.of());
         }
 
         @Override
         public long getByteCount() {
-            return countRowBytes() + OVERHEAD_BYTES * (mutations.size() + 1L);
+            return mutations.getRowBytes() + OVERHEAD_BYTES * (mutations.getRowCount() + 1L);
         }
 
         @Override
@@ -82,7 +80,7 @@ public sealed interface StreamEvent extends Encodable {
                     .writeVarLong(feedNumber)
                     .writeEnum(kind)
                     .writeVarLong(fromCursor));
-            writer.writeLong(writeTimeMicros).writeList(mutations, RowMutation::writeToFeed);
+            mutations.writeRows(writer.writeLong(writeTimeMicros));
             for (int index = 0; index < logIndexes.size(); index++) {
                 writer.writeVarLong(position.cursor() - logIndexes.get(index));
             }
@@ -94,9 +92,9 @@ public sealed interface StreamEvent extends Encodable {
             long fromCursor = reader.readVarLong();
             FeedPosition position = FeedPosition.readFrom(reader);
             long writeTimeMicros = reader.readLong();
-            List<RowMutation> mutations = reader.readList(RowMutation::readFromFeed);
-            List<Long> logIndexes = hasLogIndexes ? new ArrayList<>(mutations.size()) : List.of();
-            while (hasLogIndexes && logIndexes.size() < mutations.size()) {
+            FrameRows mutations = FrameRows.readRows(reader);
+            List<Long> logIndexes = hasLogIndexes ? new ArrayList<>(mutations.getRowCount()) : List.of();
+            while (hasLogIndexes && logIndexes.size() < mutations.getRowCount()) {
                 logIndexes.add(position.cursor() - reader.readVarLong());
             }
             return new Frame(feedNumber, kind, fromCursor, position, writeTimeMicros, mutations, logIndexes);

@@ -5,12 +5,13 @@ import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ViewLags;
 import io.rangeview.storage.Store;
-import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.paging.FrameRecorders;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -24,6 +25,14 @@ final class FrameWriter {
     private final BuildCheckpointer checkpointer;
     private final MoveDetector moveDetector;
     private final FrameRecorders recorders;
+
+    /** The frames of the batch with {@link #batchNumber}, which share one callback. */
+    private List<WrittenFrame> batchFrames = List.of();
+
+    private long batchNumber = -1;
+
+    /** @param liveRowCount the stored rows of a live frame */
+    private record WrittenFrame(IncomingFeed feed, BitSet viewRanges, StreamEvent.Frame frame, int liveRowCount) {}
 
     FrameWriter(
             SubscriberEnvironment environment,
@@ -44,26 +53,43 @@ final class FrameWriter {
 
     /** Writes a live frame that {@link SegmentGroup#canApply} allows, and that has waited {@code queuedNanos} at its source. */
     void writeLiveFrame(SegmentGroup group, StreamEvent.Frame frame, long queuedNanos) {
-        List<RowMutation> rows = group.divertStagedRows(frame.mutations());
+        FrameRows rows = group.divertStagedRows(frame.mutations());
+        IncomingFeed feed = group.getFeed();
         group.setPosition(frame.position());
-        moveDetector.recordLiveRows(group.getFeed(), rows);
-        writeRows(group, rows);
+        writer.markFeedChanged(feed);
+        rows.visitRows(liveRow -> {
+            moveDetector.recordLiveRow(feed, liveRow);
+            writer.addRow(feed, liveRow);
+            environment.statistics().recordViewWrite(liveRow.getKey());
+        });
         writer.recordLiveRows(queuedNanos);
-        environment.statistics().recordViewWrites(rows, RowMutation::key);
-        recordLagAfterWrite(group.getFeed().getViewId(), frame.writeTimeMicros(), rows.size());
-        recordFrameAfterWrite(group, frame);
-    }
-
-    private void recordLagAfterWrite(int viewId, long writeTimeMicros, int rowCount) {
-        writer.runAfterWrite(() -> viewLags.recordRows(viewId, rowCount, writeTimeMicros, writer.getWriteEndMicros()));
+        recordFrameAfterWrite(group, frame, rows.getRowCount());
     }
 
     /** A recorder reads the view ranges only of a frame without log indexes, so the others need no copy of them. */
-    private void recordFrameAfterWrite(SegmentGroup group, StreamEvent.Frame frame) {
-        IncomingFeed feed = group.getFeed();
+    private void recordFrameAfterWrite(SegmentGroup group, StreamEvent.Frame frame, int liveRowCount) {
+        if (batchNumber != writer.getBatchNumber()) {
+            batchNumber = writer.getBatchNumber();
+            List<WrittenFrame> frames = new ArrayList<>();
+            batchFrames = frames;
+            writer.runAfterWrite(() -> recordFrames(frames));
+        }
         BitSet viewRanges =
                 frame.logIndexes().isEmpty() ? (BitSet) group.getViewRanges().clone() : group.getViewRanges();
-        writer.runAfterWrite(() -> recorders.recordFrame(feed.getViewId(), feed.getBaseRange(), viewRanges, frame));
+        batchFrames.add(new WrittenFrame(group.getFeed(), viewRanges, frame, liveRowCount));
+    }
+
+    private void recordFrames(List<WrittenFrame> frames) {
+        for (WrittenFrame written : frames) {
+            int viewId = written.feed().getViewId();
+            StreamEvent.Frame frame = written.frame();
+            if (frame.kind() == FrameKind.LIVE) {
+                viewLags.recordRows(
+                        viewId, written.liveRowCount(), frame.writeTimeMicros(), writer.getWriteEndMicros());
+            }
+            recorders.recordFrame(viewId, written.feed().getBaseRange(), written.viewRanges(), frame);
+        }
+        frames.clear();
     }
 
     /** Writes a copy or catch-up frame, and runs {@code acknowledgement} once the shard is ready for its successor. */
@@ -74,26 +100,22 @@ final class FrameWriter {
                 || frame.position().isExact()) {
             writer.markGateOutdated(group.getFeed());
         }
-        writeRows(group, group.divertStagedRows(frame.mutations()));
-        recordFrameAfterWrite(group, frame);
+        writer.markFeedChanged(group.getFeed());
+        group.divertStagedRows(frame.mutations()).visitRows(bulkRow -> writer.addRow(group.getFeed(), bulkRow));
+        recordFrameAfterWrite(group, frame, 0);
         group.skipTo(frame.position());
-        int rowCount = frame.mutations().size();
+        int rowCount = frame.mutations().getRowCount();
         if (frame.kind() == FrameKind.CATCH_UP) {
-            moveDetector.recordCatchUpRows(group.getFeed(), frame.mutations());
+            moveDetector.recordCatchUpRows(group.getFeed(), frame.mutations().toMutations());
             counters.add(Counters.Counter.CATCH_UP_ROWS, rowCount);
             writer.runAfterWrite(acknowledgement);
             return;
         }
-        long byteCount = frame.countRowBytes();
+        long byteCount = frame.mutations().getRowBytes();
         recordCopyProgress(group, rowCount, byteCount);
         writer.runAfterWrite(() -> environment
                 .budget()
                 .paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
-    }
-
-    private void writeRows(SegmentGroup group, List<RowMutation> rows) {
-        writer.markFeedChanged(group.getFeed());
-        writer.addMutations(group.getFeed(), rows);
     }
 
     private void recordCopyProgress(SegmentGroup group, int rowCount, long byteCount) {

@@ -1,6 +1,7 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.RangeLayout;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class IncomingFeed {
-    private static final int ESTIMATED_RECORD_BYTES = 32;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IncomingFeed.class);
     public static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
@@ -185,7 +185,8 @@ public final class IncomingFeed {
         return isFirstChange;
     }
 
-    void writeRecord(RangeSetCodec rangeSetCodec, WriteSet writes) {
+    /** Replaces the content of {@code writer}. */
+    void writeRecord(RangeSetCodec rangeSetCodec, ByteWriter writer, WriteSet writes) {
         isRecordOutdated = false;
         SegmentGroup stagingGroup = findStagingGroup();
         boolean isFirstEmpty =
@@ -195,13 +196,14 @@ public final class IncomingFeed {
             writes.delete(Family.STATE, key);
             return;
         }
-        ByteWriter writer =
-                new ByteWriter(ESTIMATED_RECORD_BYTES).writeVarLong(epoch).writeVarLong(rebuildNumber);
+        writer.truncate(0);
+        writer.writeVarLong(epoch).writeVarLong(rebuildNumber);
         writer.writeVarLong(storedGroups.size());
         for (SegmentGroup group : storedGroups) {
             group.getPosition().writeTo(rangeSetCodec.writeRanges(group.getViewRanges(), writer));
         }
-        writes.put(Family.STATE, key, writer.toByteArray());
+        writes.put(
+                Family.STATE, new ByteSlice(key), new ByteSlice().setBytes(writer.getArray(), 0, writer.getLength()));
     }
 
     /** Decodes one record of the STATE family. */

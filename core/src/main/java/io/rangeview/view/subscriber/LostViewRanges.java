@@ -1,5 +1,6 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
@@ -56,7 +57,7 @@ public final class LostViewRanges {
         feed.getGroups().forEach(group -> group.getViewRanges().andNot(viewRanges));
         feed.getGroups().removeIf(group -> group.getViewRanges().isEmpty());
         feed.getGroups().add(new SegmentGroup(feed, viewRanges, position));
-        feed.writeRecord(rangeSetCodec, writes);
+        feed.writeRecord(rangeSetCodec, new ByteWriter(), writes);
         feed.getGenerations()
                 .withGeneration(viewRanges, 0)
                 .writeRecord(layout, feed.getViewId(), feed.getBaseRange(), writes);

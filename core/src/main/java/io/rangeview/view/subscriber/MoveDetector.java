@@ -1,5 +1,6 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.table.apply.FeedRow;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.paging.MoveHistory;
 import java.util.List;
@@ -7,25 +8,30 @@ import java.util.List;
 /** Finds the rows of a frame that move within their partition or may have returned to it, and adds them to the {@link MoveHistory}. */
 record MoveDetector(SubscriberEnvironment environment, MoveHistory history, RecentDeletes recentDeletes) {
     /** A live frame has each move as the delete of the old key, directly followed by the row at its new key. */
-    void recordLiveRows(IncomingFeed feed, List<RowMutation> rows) {
+    void recordLiveRow(IncomingFeed feed, FeedRow row) {
+        long baseKeyHash = row.getBaseKeyHash();
+        if (!row.isDelete() && baseKeyHash == RowMutation.NO_HASH) {
+            return;
+        }
         long nowMicros = getNowMicros();
-        history.recordDeletes(rows, nowMicros);
-        history.getKeyChangeLog().addRows(rows, nowMicros);
-        for (RowMutation row : rows) {
-            if (!row.mayMoveWithinPartition()) {
-                continue;
-            }
-            if (row.record() == null) {
-                recentDeletes.addDelete(row, nowMicros);
-                continue;
-            }
-            RecentDeletes.Delete delete = recentDeletes.takeDelete(row);
-            if (delete != null) {
-                history.recordMove(delete.key(), row.key(), nowMicros);
-            }
-            if (delete == null || mayBeOutdated(feed, delete)) {
-                history.recordArrival(row.key(), row.baseKeyHash(), feed.getLastCatchUpMicros(), nowMicros);
-            }
+        if (row.isDelete()) {
+            history.recordDelete(row.getKey().toByteArray(), nowMicros);
+        }
+        history.getKeyChangeLog().addRow(row, nowMicros);
+        if (!RowMutation.mayMoveWithinPartition(baseKeyHash)) {
+            return;
+        }
+        byte[] key = row.getKey().toByteArray();
+        if (row.isDelete()) {
+            recentDeletes.addDelete(key, baseKeyHash, nowMicros);
+            return;
+        }
+        RecentDeletes.Delete delete = recentDeletes.takeDelete(key, baseKeyHash);
+        if (delete != null) {
+            history.recordMove(delete.key(), key, nowMicros);
+        }
+        if (delete == null || mayBeOutdated(feed, delete)) {
+            history.recordArrival(key, baseKeyHash, feed.getLastCatchUpMicros(), nowMicros);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.schema.RowKeys;
-import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.paging.MoveHistory;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -24,8 +23,8 @@ final class RecentDeletes {
 
     /** One base row in one view partition. */
     private record RowId(int viewId, long token, long baseKeyHash) {
-        RowId(RowMutation row) {
-            this(RowKeys.getTableId(row.key()), RowKeys.getToken(row.key()), row.baseKeyHash());
+        RowId(byte[] key, long baseKeyHash) {
+            this(RowKeys.getTableId(key), RowKeys.getToken(key), baseKeyHash);
         }
     }
 
@@ -40,10 +39,10 @@ final class RecentDeletes {
     }
 
     /** The latest delete stays whatever its size, because the row that directly follows it may be the other half of a move. */
-    void addDelete(RowMutation row, long nowMicros) {
-        Delete delete = new Delete(row.key(), row.baseKeyHash(), nowMicros);
+    void addDelete(byte[] key, long baseKeyHash, long nowMicros) {
+        Delete delete = new Delete(key, baseKeyHash, nowMicros);
         byteCount += delete.countBytes();
-        Delete replacedDelete = deletesByRow.putLast(new RowId(row), delete);
+        Delete replacedDelete = deletesByRow.putLast(new RowId(key, baseKeyHash), delete);
         if (replacedDelete != null) {
             recordEviction(replacedDelete);
         }
@@ -52,10 +51,10 @@ final class RecentDeletes {
         }
     }
 
-    /** Removes and returns the latest delete of the base row of {@code row} from its partition. */
+    /** Removes and returns the latest delete of the base row with {@code baseKeyHash} from the partition of {@code key}. */
     @Nullable
-    Delete takeDelete(RowMutation row) {
-        Delete delete = deletesByRow.remove(new RowId(row));
+    Delete takeDelete(byte[] key, long baseKeyHash) {
+        Delete delete = deletesByRow.remove(new RowId(key, baseKeyHash));
         if (delete != null) {
             byteCount -= delete.countBytes();
         }

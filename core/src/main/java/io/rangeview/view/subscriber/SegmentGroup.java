@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
@@ -69,8 +70,8 @@ final class SegmentGroup {
     }
 
     /** Returns those of a frame's rows that belong to the group's own segments. */
-    List<RowMutation> divertStagedRows(List<RowMutation> rows) {
-        return staging == null ? rows : staging.divertRows(rows);
+    FrameRows divertStagedRows(FrameRows rows) {
+        return staging == null ? rows : FrameRows.wrapMutations(staging.divertRows(rows.toMutations()));
     }
 
     /**

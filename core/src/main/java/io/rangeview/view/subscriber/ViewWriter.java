@@ -1,10 +1,12 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.apply.FeedRow;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.ViewGate;
@@ -30,12 +32,17 @@ final class ViewWriter {
     private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
     private final RangeSetCodec rangeSetCodec = new RangeSetCodec();
+    private final ByteWriter recordBuffer = new ByteWriter();
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
     private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
     private final List<IncomingFeed> changedFeeds = new ArrayList<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private List<Runnable> writeObservers = new ArrayList<>();
+    /** Replaces {@link #writes} while that is being written. */
+    private WriteSet spareWrites = new WriteSet();
+
+    private long batchNumber;
     private boolean isWriting;
     private long writeStartNanos;
     private long writeEndMicros;
@@ -61,10 +68,25 @@ final class ViewWriter {
 
     /** Stores each row with the current generation of its segment of {@code feed}. */
     void addMutations(IncomingFeed feed, List<RowMutation> mutations) {
-        for (RowMutation mutation : mutations) {
-            feed.getGenerations().tagMutation(mutation, storage.getLayout()).addTo(writes);
-        }
+        FeedRow row = new FeedRow();
+        mutations.forEach(mutation -> addRow(feed, row.setMutation(mutation)));
         dispatcher.requestRun();
+    }
+
+    /** As {@link #addMutations}, for one row of a feed that {@link #markFeedChanged} has got for this batch. */
+    void addRow(IncomingFeed feed, FeedRow row) {
+        if (feed.getGenerations().isEmpty()) {
+            row.addTo(writes);
+        } else {
+            feed.getGenerations()
+                    .tagMutation(row.toMutation(), storage.getLayout())
+                    .addTo(writes);
+        }
+    }
+
+    /** Returns a number that changes whenever later rows go to another batch. */
+    long getBatchNumber() {
+        return batchNumber;
     }
 
     /**
@@ -174,9 +196,11 @@ final class ViewWriter {
         }
         WriteSet batch = writes;
         List<Runnable> batchCallbacks = callbacks;
-        writes = new WriteSet();
+        writes = spareWrites;
+        spareWrites = batch;
+        batchNumber++;
         callbacks = new ArrayList<>();
-        changedFeeds.forEach(feed -> feed.writeRecord(rangeSetCodec, batch));
+        changedFeeds.forEach(feed -> feed.writeRecord(rangeSetCodec, recordBuffer, batch));
         changedFeeds.clear();
         batchCallbacks.addAll(0, writeGenerations(batch));
         Map<Integer, GateState> gateStates = gatePublisher.prepareStates();
@@ -208,6 +232,7 @@ final class ViewWriter {
 
     private void finishWrite(Map<Integer, GateState> gateStates, List<Runnable> batchCallbacks) {
         isWriting = false;
+        spareWrites.clearOperations();
         writeEndMicros = runtime.clusterClock().getTimeMicros();
         gatePublisher.publishStates(gateStates, runtime.clusterClock());
         batchCallbacks.forEach(Runnable::run);

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.protobuf.ProtobufMessage;
+import io.rangeview.view.stream.FrameRows;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -88,6 +89,7 @@ record ValueSample(String decoderName, byte[] bytes, Map<String, String> fields)
             case Long _, Integer _, Boolean _, Enum<?> _ -> fields.put(path, value.toString());
             case String _, BitSet _, Double _ -> fields.put(path, String.valueOf(value.hashCode()));
             case byte[] array -> fields.put(path, String.valueOf(Arrays.hashCode(array)));
+            case FrameRows rows -> collectFields(path, rows.toMutations(), fields);
             case List<?> list -> {
                 for (int index = 0; index < Math.min(list.size(), MAX_DESCRIBED_ELEMENTS); index++) {
                     collectFields(path + "[" + index + "]", list.get(index), fields);

@@ -134,7 +134,7 @@ class ApplyBudgetTest {
                 encodeWrite(range, List.of(assignBlobs(-2, 1, 1))));
 
         assertThat(range.countLiveRows()).isEqualTo(2);
-        assertThat(range.lastBatch.deltas()).hasSize(2 * 12);
+        assertThat(range.lastBatch.deltas().decodeDeltas()).hasSize(2 * 12);
         assertThat(range.lastBatch.deltaBytes()).isEqualTo(sumDeltaBytes(range.lastBatch));
     }
 
@@ -327,7 +327,7 @@ class ApplyBudgetTest {
     }
 
     private static long sumDeltaBytes(AppliedBatch batch) {
-        return batch.deltas().stream()
+        return batch.deltas().decodeDeltas().stream()
                 .mapToLong(delta -> delta.mutation().getByteCount())
                 .sum();
     }
@@ -336,6 +336,6 @@ class ApplyBudgetTest {
         assertThat(outcome.failure()).hasMessageContaining(expectedText);
         assertThat(outcome.failure().getKind()).isEqualTo(RequestException.Kind.INVALID);
         assertThat(range.lastBatch.record().entries().getFirst().rowChanges()).isEmpty();
-        assertThat(range.lastBatch.deltas()).isEmpty();
+        assertThat(range.lastBatch.deltas().decodeDeltas()).isEmpty();
     }
 }

@@ -80,7 +80,7 @@ final class LargeBatchTest {
         AppliedBatch batch = new BatchApplier(store, range.range.state, new FaultInjector(), new Counters())
                 .applyEntries(List.of(entry), new WriteSet());
 
-        assertThat(batch.deltas()).hasSizeGreaterThan(100);
+        assertThat(batch.deltas().decodeDeltas()).hasSizeGreaterThan(100);
         assertThat(readBytes).hasValueLessThan(1 << 20);
     }
 

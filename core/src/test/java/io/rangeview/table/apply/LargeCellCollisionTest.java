@@ -38,6 +38,7 @@ class LargeCellCollisionTest {
         assertThat(readValue(COLUMN_ID)).isEqualTo(NEW_VALUE);
         assertThat(range.lastBatch
                         .deltas()
+                        .decodeDeltas()
                         .getFirst()
                         .mutation()
                         .largeValues()

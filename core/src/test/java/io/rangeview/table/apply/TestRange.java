@@ -116,7 +116,7 @@ public final class TestRange {
                 .applyEntries(entries, baseWrites);
         baseStore.write(baseWrites);
         WriteSet viewWrites = new WriteSet();
-        batch.deltas().forEach(delta -> delta.mutation().addTo(viewWrites));
+        batch.deltas().decodeDeltas().forEach(delta -> delta.mutation().addTo(viewWrites));
         viewStore.write(viewWrites);
         return batch;
     }

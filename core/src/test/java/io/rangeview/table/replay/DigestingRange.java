@@ -159,7 +159,8 @@ final class DigestingRange implements StoreReader {
     private void addDeltas(AppliedBatch batch) {
         addNumber(Kind.VIEW_DELTAS, Math.min(batch.deltaBytes(), AppliedBatch.MAX_DELTA_BYTES + 1));
         addNumber(Kind.VIEW_DELTAS, batch.firstDeltaTimeMicros());
-        for (ViewDelta delta : batch.limitDeltas(AppliedBatch.MAX_DELTA_BYTES).deltas()) {
+        for (ViewDelta delta :
+                batch.limitDeltas(AppliedBatch.MAX_DELTA_BYTES).deltas().decodeDeltas()) {
             ByteWriter writer = new ByteWriter().writeLong(delta.index());
             delta.mutation().writeToFeed(writer.writeInt(delta.viewId()).writeInt(delta.viewRange()));
             addBytes(Kind.VIEW_DELTAS, writer.finishArray());

@@ -12,6 +12,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.StreamEvent;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,7 +88,7 @@ final class FrameRecorderTest {
                 fromCursor,
                 FeedPosition.createExact(cursor, 0),
                 0,
-                rows,
+                FrameRows.wrapMutations(rows),
                 Arrays.stream(logIndexes).boxed().toList());
         recorder.addFrame(0, VIEW_RANGES, (StreamEvent.Frame) StreamEvent.readFrom(new ByteReader(frame.toBytes())));
     }

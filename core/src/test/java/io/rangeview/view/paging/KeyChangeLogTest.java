@@ -7,6 +7,7 @@ import io.rangeview.request.CutOperation;
 import io.rangeview.request.ViewKeyChange;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.apply.FeedRow;
 import io.rangeview.table.row.RowMutation;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,9 @@ final class KeyChangeLogTest {
     }
 
     private void addDelete(byte[] key, long timeMicros) {
-        log.addRows(List.of(RowMutation.createDelete(key, List.of()).withBaseKeyHash(6)), timeMicros);
+        log.addRow(
+                new FeedRow()
+                        .setMutation(RowMutation.createDelete(key, List.of()).withBaseKeyHash(6)),
+                timeMicros);
     }
 }

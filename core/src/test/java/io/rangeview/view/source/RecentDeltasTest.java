@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.simulation.SimulatedClock;
 import io.rangeview.simulation.Simulator;
+import io.rangeview.table.apply.TestDeltas;
 import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
@@ -105,8 +106,10 @@ class RecentDeltasTest {
             simulator.getRandom().nextBytes(record);
             viewDeltas.add(new ViewDelta(index, 2, 7, new RowMutation(new byte[0], record, List.of(), List.of())));
         }
-        DeltaBatch batch =
-                new DeltaBatch(FeedPosition.createExact(lastIndex, simulator.drawId()), lastIndex, viewDeltas);
+        DeltaBatch batch = new DeltaBatch(
+                FeedPosition.createExact(lastIndex, simulator.drawId()),
+                lastIndex,
+                TestDeltas.encodeDeltas(viewDeltas));
         target.addBatch(batch, (long) recordBytes * viewDeltas.size());
         return batch;
     }

@@ -1,6 +1,7 @@
 package io.rangeview.view.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.simulation.SimulatedDisk;
@@ -9,11 +10,13 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.transport.Channel;
 import io.rangeview.view.stream.Lane;
+import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import io.rangeview.view.stream.SubscriberMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,21 @@ class StreamSenderTest {
         simulator.runFor(Duration.ofMillis(waitMillis));
         grantCredit(0, 1);
         assertThat(messages.getFirst().lagMillis()).isEqualTo(expectedLagMillis);
+    }
+
+    @Test
+    void failsIfAProofOrCursorWouldPassDeltasThatAreInNoFrameYet() {
+        StreamEvent proof = new StreamEvent.Proof(
+                ProbeStamp.readClock(process.getShard(0).clock()), new BitSet(), List.of(), new BitSet());
+        sender.addOpenFrames(1);
+
+        assertThatIllegalStateException().isThrownBy(() -> sender.sendNow(proof));
+        assertThatIllegalStateException().isThrownBy(() -> sender.sendDeferrable(new StreamEvent.Cursors(List.of())));
+
+        sender.addOpenFrames(-1);
+        sender.sendNow(proof);
+        grantCredit(0, 3);
+        assertThat(messages).flatMap(SubscriberMessage::events).containsExactly(proof);
     }
 
     private StreamSender createSender() {

@@ -1,5 +1,6 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
@@ -15,7 +16,7 @@ public final class StoredFeeds {
         IncomingFeed feed = new IncomingFeed(id.viewId(), baseRange, layout);
         feed.getGroups().add(new SegmentGroup(feed, id.toRangeSet(), position));
         WriteSet writes = new WriteSet();
-        feed.writeRecord(new RangeSetCodec(), writes);
+        feed.writeRecord(new RangeSetCodec(), new ByteWriter(), writes);
         store.write(writes);
     }
 }
