@@ -59,6 +59,10 @@ public record RangeBounds(long firstToken, long lastToken) {
         return firstToken <= token && token <= lastToken;
     }
 
+    public boolean overlapsTokens(RangeBounds other) {
+        return firstToken <= other.lastToken && other.firstToken <= lastToken;
+    }
+
     /** Returns this range's keys that have the same prefix as {@code key}. */
     public KeyRange getKeys(Family family, byte[] key) {
         byte[] prefix = Arrays.copyOf(key, getPrefixLength(family, key));

@@ -175,6 +175,10 @@ final class BlobFiles implements AutoCloseable {
                 .orElse(0);
     }
 
+    Epoch getEpoch() {
+        return currentEpoch;
+    }
+
     Epoch pinEpoch() {
         while (true) {
             Epoch epoch = currentEpoch.repeatPin();

@@ -101,7 +101,7 @@ public final class BlobStore implements AutoCloseable {
     }
 
     /** Returns whether {@code storedValue} is a reference. A relocation replaces it in RocksDB only, so it must not be cached. */
-    static boolean isReference(Family family, byte @Nullable [] storedValue) {
+    public static boolean isReference(Family family, byte @Nullable [] storedValue) {
         return family == Family.LARGE_CELLS && storedValue != null && BlobReference.decode(storedValue) != null;
     }
 
@@ -260,6 +260,11 @@ public final class BlobStore implements AutoCloseable {
     /** Opens a snapshot of the flushed records, with values in place of references. */
     public StoreSnapshot openResolvedSnapshot() {
         return resolveSnapshot(database::openSnapshot);
+    }
+
+    /** As {@link #openResolvedSnapshot}, for many readers. */
+    public SharedSnapshot openSharedSnapshot() {
+        return new SharedSnapshot(this, files, referenceCache);
     }
 
     /** Returns the table files. Only this store may write them. */

@@ -42,6 +42,15 @@ final class ReferenceCache {
         this.setCount = Math.toIntExact(heapBytes / (SLOTS_PER_SET * HEAP_BYTES_PER_SLOT));
     }
 
+    long getWriteVersion() {
+        return writeVersion.get();
+    }
+
+    /** Returns whether no write has run since {@link #getWriteVersion} returned {@code version}. */
+    boolean isUnchangedSince(long version) {
+        return version % 2 == 0 && version == writeVersion.get();
+    }
+
     /** Returns what RocksDB holds for the large cell at {@code key}. */
     byte @Nullable [] readReference(byte[] key) {
         byte[] entry = findEntry(key);

@@ -1,5 +1,6 @@
 package io.rangeview.storage.blob;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
@@ -42,6 +43,14 @@ final class SeparatingSink implements WriteSink {
                 ? value
                 : writer.storeValue(key, value).toBytes();
         referenceOperations.add(sink -> sink.put(family, key, reference));
+    }
+
+    /** A value that is stored at once needs no copy. */
+    @Override
+    public void put(Family family, ByteSlice key, ByteSlice value) {
+        byte[] array = value.getArray();
+        boolean isBorrowed = array.length == value.getLength() && !BlobStore.isReference(family, array);
+        put(family, key.toByteArray(), isBorrowed ? array : value.toByteArray());
     }
 
     @Override

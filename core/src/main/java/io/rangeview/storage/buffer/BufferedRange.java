@@ -5,20 +5,20 @@ import io.rangeview.storage.IncomingFiles;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.storage.range.StoreRouter;
+import io.rangeview.storage.TierRange;
 import java.util.List;
 import java.util.Optional;
 
 /** One range of a {@link BufferedStore}. */
 final class BufferedRange extends ForwardingRangeStore {
     private final BufferedStore stores;
-    private final StoreRouter router;
+    private final TierRange files;
     private final RangeBounds bounds;
 
-    BufferedRange(BufferedStore stores, StoreRouter router, RangeBounds bounds) {
+    BufferedRange(BufferedStore stores, TierRange files, RangeBounds bounds) {
         super(stores);
         this.stores = stores;
-        this.router = router;
+        this.files = files;
         this.bounds = bounds;
     }
 
@@ -29,32 +29,32 @@ final class BufferedRange extends ForwardingRangeStore {
 
     @Override
     public boolean hasOwnFiles() {
-        return router.getRouting().findDedicatedStore(bounds.firstToken()) != null;
+        return files.hasOwnFiles();
     }
 
     @Override
     public Optional<RangeCheckpoint> openCheckpoint() {
         stores.flush();
-        return router.openCheckpoint(bounds);
+        return files.openCheckpoint();
     }
 
     @Override
     public boolean canInstallFiles() {
-        return hasOwnFiles() || router.canAddStore();
+        return files.canInstallFiles();
     }
 
     @Override
     public boolean isQuarantined() {
-        return router.isQuarantined(bounds);
+        return files.isQuarantined();
     }
 
     @Override
     public IncomingFiles openIncomingFiles() {
-        return router.openIncomingFiles(bounds, stores::installStore);
+        return files.openIncomingFiles(stores::installStore);
     }
 
     @Override
     public void deleteIncomingFiles() {
-        router.deleteIncomingFiles(bounds);
+        files.deleteIncomingFiles();
     }
 }

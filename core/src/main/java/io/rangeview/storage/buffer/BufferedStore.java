@@ -3,6 +3,7 @@ package io.rangeview.storage.buffer;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
+import io.rangeview.storage.BulkWriteTarget;
 import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.Family;
@@ -17,13 +18,10 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
-import io.rangeview.storage.blob.BlobUsage;
-import io.rangeview.storage.range.DedicatedStore;
 import io.rangeview.storage.range.RoutedSnapshot;
 import io.rangeview.storage.range.Routing;
 import io.rangeview.storage.range.StoreRouter;
-import io.rangeview.storage.rocks.TableFileWriter;
-import io.rangeview.storage.space.DiskLevel;
+import io.rangeview.storage.tier.RocksTier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * or asked to flush, it becomes the previous one, and this store's thread writes it to RocksDB and
  * flushes that atomically. Its memory is reused as soon as RocksDB holds it. Point reads try the {@link RowCache} before RocksDB.
  *
- * <p>Here RocksDB stands for the stores of a {@link StoreRouter}, which a {@link FlushRound} writes one after the other.
+ * <p>Here RocksDB stands for the stores of a {@link RocksTier}.
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
@@ -60,9 +58,6 @@ final class BufferedStore implements Stores, AutoCloseable {
     private static final int MAX_SPILLED_BUFFER_COUNT = 32;
     private static final int MAX_TICKS_PER_REFRESH = 10;
     private static final long SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** For the manifest, and the footers and indexes of a flush's files. */
-    private static final long FLUSH_OVERHEAD_BYTES = 1 << 20;
 
     /** Random, because the nodes of a cluster would otherwise all flush at once. See journal/design/maintenance-bursts.md. */
     private final long flushAgeNanos =
@@ -103,6 +98,7 @@ final class BufferedStore implements Stores, AutoCloseable {
         }
     }
 
+    private final RocksTier tier;
     private final StoreRouter router;
     private final BlobStore sharedStore;
     private final long bufferBytes;
@@ -131,12 +127,10 @@ final class BufferedStore implements Stores, AutoCloseable {
     /** The keys of the running calls of {@link #addBelowBuffers}. */
     private final List<KeyRange> bypassingKeys = new ArrayList<>();
 
-    private volatile Backlog compactionBacklog = Backlog.NONE;
-
-    /** Takes over {@code router} and both caches. The two buffers take up to {@code bufferBytes} of heap each. */
-    BufferedStore(
-            StoreRouter router, RowCache rowCache, IntervalCache intervalCache, long bufferBytes, String threadName) {
-        this.router = router;
+    /** Takes over {@code tier} and both caches. The two buffers take up to {@code bufferBytes} of heap each. */
+    BufferedStore(RocksTier tier, RowCache rowCache, IntervalCache intervalCache, long bufferBytes, String threadName) {
+        this.tier = tier;
+        this.router = tier.getRouter();
         this.sharedStore = router.getRouting().getSharedStore();
 
         this.rowCache = rowCache;
@@ -160,12 +154,27 @@ final class BufferedStore implements Stores, AutoCloseable {
         if (writes.isEmpty()) {
             return;
         }
-        writeToBuffer(sharedStore.deduplicateWrites(writes)::createWriteSet);
+        writeToBuffer(tier.deduplicateWrites(writes));
     }
 
     @Override
     public BulkWriter openBulkWriter(long precedingFlushNumber) {
-        return new FileBulkWriter(this, sharedStore, precedingFlushNumber);
+        return tier.openBulkWriter(RangeBounds.ALL_TOKENS, new BulkWriteTarget() {
+            @Override
+            public int getBulkWriteBytes() {
+                return BufferedStore.this.getBulkWriteBytes();
+            }
+
+            @Override
+            public void commitRows(KeyRange keys, Runnable commit) {
+                ingestRows(commit, keys, precedingFlushNumber);
+            }
+
+            @Override
+            public void writePlanned(LongFunction<WriteSet> planner) {
+                writeToBuffer(planner);
+            }
+        });
     }
 
     @Override
@@ -175,26 +184,26 @@ final class BufferedStore implements Stores, AutoCloseable {
 
     @Override
     public void setRangeHandler(RangeHandler handler) {
-        sharedStore.setRangeHandler(handler);
+        tier.setRangeHandler(handler);
     }
 
     /**
-     * Puts {@code rows}, which lie in {@code keys}, below the buffers, after flush {@code precedingFlushNumber}. Only for a store without
+     * Runs {@code commit}, which puts rows in {@code keys} below the buffers, after flush {@code precedingFlushNumber}. Only for a store without
      * dedicated stores and row cache. Like a write, it waits for lagging compactions.
      */
-    void ingestRows(TableFileWriter rows, KeyRange keys, long precedingFlushNumber) {
+    private void ingestRows(Runnable commit, KeyRange keys, long precedingFlushNumber) {
         synchronized (monitor) {
             checkWritable();
             flushThrough(precedingFlushNumber);
             ticksUntilRefresh = 0;
-            while (compactionBacklog == Backlog.NEAR_STALL) {
+            while (tier.getBacklog() == Backlog.NEAR_STALL) {
                 waitForFlush();
             }
         }
         addBelowBuffers(
                 keys,
                 () -> router.runRound((_, _) -> {
-                    sharedStore.ingestRows(rows);
+                    commit.run();
                     intervalCache.invalidateKeys(keys);
                 }));
     }
@@ -226,7 +235,7 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     /** Applies the writes that {@code planner} returns for the number of the flush that will make them durable. */
-    void writeToBuffer(LongFunction<WriteSet> planner) {
+    private void writeToBuffer(LongFunction<WriteSet> planner) {
         ThreadPriority.runInForeground(() -> writeUnderMonitor(planner));
     }
 
@@ -309,7 +318,7 @@ final class BufferedStore implements Stores, AutoCloseable {
 
     @Override
     public RangeStore forRange(RangeBounds bounds) {
-        return new BufferedRange(this, router, bounds);
+        return new BufferedRange(this, tier.forRange(bounds, this::removeCachedRows), bounds);
     }
 
     /** Opens a snapshot that can read the stores which {@code storeSelector} returns. */
@@ -322,25 +331,27 @@ final class BufferedStore implements Stores, AutoCloseable {
             Function<Routing, List<BlobStore>> storeSelector, Supplier<StoreSnapshot> soleStoreOpener) {
         return router.readRouted(
                 routing -> routing.hasDedicatedStores()
-                        ? openLayeredSnapshot(() -> new RoutedSnapshot(routing, storeSelector.apply(routing)))
+                        ? openLayeredSnapshot(() -> RoutedSnapshot.open(routing, storeSelector.apply(routing)))
                         : sharedStore.resolveSnapshot(() -> openLayeredSnapshot(soleStoreOpener)),
                 StoreSnapshot::close);
     }
 
-    /** See {@link IncomingFiles#installStore}. The buffers that predate the records of {@code store} are flushed first. */
-    void installStore(DedicatedStore store) {
+    /** See {@link IncomingFiles#installStore}. The buffers that predate the records of {@code commit} are flushed first. */
+    void installStore(Runnable commit) {
         addBelowBuffers(new KeyRange(new byte[0], RangeBounds.getEndOfKeys()), () -> {
             synchronized (monitor) {
                 checkWritable();
                 flushThrough(activeBufferNumber);
             }
-            router.installStore(
-                    store,
-                    rowKeys -> rowCache.removeRanges(rowKeys.stream()
-                            .map(keys -> new WriteBuffer.RangeDeletion(keys.start(), keys.end(), 0))
-                            .toList()));
+            commit.run();
             prefetcher.discardRows();
         });
+    }
+
+    private void removeCachedRows(List<KeyRange> rowKeys) {
+        rowCache.removeRanges(rowKeys.stream()
+                .map(keys -> new WriteBuffer.RangeDeletion(keys.start(), keys.end(), 0))
+                .toList());
     }
 
     private StoreSnapshot openLayeredSnapshot(Supplier<StoreSnapshot> databaseOpener) {
@@ -411,44 +422,37 @@ final class BufferedStore implements Stores, AutoCloseable {
 
     @Override
     public void startMaintenance(MaintenancePacer pacer) {
-        router.startMaintenance(pacer);
+        tier.startMaintenance(pacer);
     }
 
     @Override
     public long getDiskBytes() {
-        return router.getRouting().sumOverStores(BlobStore::getDiskBytes);
+        return tier.getDiskBytes();
     }
 
     @Override
     public long getPendingDiskBytes() {
-        return getUnflushedBytes() + router.getRouting().sumOverStores(BlobStore::getPendingCollectionBytes);
+        return getUnflushedBytes() + tier.getPendingDiskBytes();
     }
 
     @Override
     public long getCompactionReserveBytes() {
-        return router.getRouting().listAllStores().stream()
-                .mapToLong(store -> store.computeCompactionReserveBytes(getUnflushedBytes()))
-                .max()
-                .orElseThrow();
+        return tier.computeCompactionReserveBytes(getUnflushedBytes());
     }
 
     @Override
     public long estimateOverwriteBytes(byte[] start, byte[] end) {
-        return router.readRouted(
-                routing -> routing.sumOverStores(store -> store.estimateOverwriteBytes(start, end)), _ -> {});
+        return tier.estimateOverwriteBytes(new KeyRange(start, end));
     }
 
     @Override
     public long estimateRowBytes(KeyRange keys) {
-        return router.readRouted(
-                routing -> routing.sumOverStores(store -> store.estimateStoredBytes(Family.ROWS, keys)
-                        + store.estimateStoredBytes(Family.LARGE_CELLS, keys)),
-                _ -> {});
+        return tier.estimateRowBytes(keys);
     }
 
     @Override
     public void reclaimNextRangeDeletions() {
-        router.getRouting().listAllStores().forEach(BlobStore::reclaimNextRangeDeletions);
+        tier.reclaimNextRangeDeletions();
     }
 
     @Override
@@ -472,19 +476,12 @@ final class BufferedStore implements Stores, AutoCloseable {
         return intervalCache.getUsage();
     }
 
-    BlobUsage getBlobUsage() {
-        return router.getRouting().listAllStores().stream()
-                .map(BlobStore::getBlobUsage)
-                .reduce(BlobUsage::add)
-                .orElseThrow();
-    }
-
     String getFlushThreadName() {
         return flushThread.getName();
     }
 
     Backlog getBacklog() {
-        return Collections.max(List.of(getFlushBacklog(), compactionBacklog));
+        return Collections.max(List.of(getFlushBacklog(), tier.getBacklog()));
     }
 
     private Backlog getFlushBacklog() {
@@ -504,7 +501,7 @@ final class BufferedStore implements Stores, AutoCloseable {
     void handleTick() {
         refreshStatisticsIfDue();
         rowCacheLoader.startIfNeeded();
-        boolean isDiskFull = sharedStore.getDisk().getLevel().isAtLeast(DiskLevel.FULL);
+        boolean isDiskFull = tier.isDiskFull();
         synchronized (monitor) {
             long maxAgeNanos =
                     isDiskFull || layers.active().hasDeletedRowRange() ? DELETION_FLUSH_AGE_NANOS : flushAgeNanos;
@@ -532,7 +529,7 @@ final class BufferedStore implements Stores, AutoCloseable {
         rowCacheLoader.close();
         rowCache.close();
         intervalCache.close();
-        router.close();
+        tier.close();
     }
 
     private long getUnflushedBytes() {
@@ -575,12 +572,12 @@ final class BufferedStore implements Stores, AutoCloseable {
     private void refreshStatisticsIfDue() {
         boolean isDue;
         synchronized (monitor) {
-            isDue = --ticksUntilRefresh <= 0 || compactionBacklog != Backlog.NONE;
+            isDue = --ticksUntilRefresh <= 0 || tier.getBacklog() != Backlog.NONE;
             ticksUntilRefresh = isDue ? MAX_TICKS_PER_REFRESH : ticksUntilRefresh;
         }
         if (isDue) {
-            boolean wasNearStall = compactionBacklog == Backlog.NEAR_STALL;
-            compactionBacklog = router.refreshStatistics();
+            boolean wasNearStall = tier.getBacklog() == Backlog.NEAR_STALL;
+            tier.refreshStatistics();
             if (wasNearStall) {
                 synchronized (monitor) {
                     monitor.notifyAll();
@@ -653,7 +650,7 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     private boolean hasSpaceFor(WriteBuffer buffer) {
-        return sharedStore.getDisk().getFreeBytes() >= buffer.getByteCount() + FLUSH_OVERHEAD_BYTES;
+        return tier.hasSpaceForCheckpoint(buffer.getByteCount());
     }
 
     /** A flush that has failed cannot be repeated. Its space is reserved, so only another program can have taken it. */
@@ -668,8 +665,12 @@ final class BufferedStore implements Stores, AutoCloseable {
     }
 
     private void flushBuffer(WriteBuffer buffer) {
-        router.runRound((routing, extractionTarget) ->
-                new FlushRound(buffer, rowCache, routing).writeBuffer(extractionTarget, this::markPreviousInMemtable));
+        var checkpoint = new BufferCheckpoint(buffer, durableBufferNumber + 1, rowCache);
+        // The round keeps the RowCacheLoader from adding the deleted rows again.
+        router.runRound((_, _) -> {
+            checkpoint.removeDeletedRowsFromCache();
+            tier.writeCheckpoint(checkpoint, this::markPreviousInMemtable);
+        });
     }
 
     private void markPreviousInMemtable() {
@@ -699,7 +700,7 @@ final class BufferedStore implements Stores, AutoCloseable {
         if (flushFailure != null) {
             throw flushFailure;
         }
-        router.checkNoFailure();
+        tier.checkNoFailure();
     }
 
     private void checkOpen() {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.buffer;
 
+import io.rangeview.schema.KeyRange;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.TreeMap;
 
 /** The union of the keys of some range deletions. Immutable. */
 final class KeyIntervals {
-    /** The ends ascend with the starts, because no interval lies within another. */
+    /** The intervals are disjoint. */
     private final NavigableMap<byte[], byte[]> endsByStart = new TreeMap<>(Arrays::compareUnsigned);
 
     KeyIntervals(List<WriteBuffer.RangeDeletion> deletions) {
@@ -23,10 +24,18 @@ final class KeyIntervals {
         return interval != null && Arrays.compareUnsigned(key, interval.getValue()) < 0;
     }
 
+    List<KeyRange> listIntervals() {
+        return endsByStart.entrySet().stream()
+                .map(interval -> new KeyRange(interval.getKey(), interval.getValue()))
+                .toList();
+    }
+
     private void appendInterval(WriteBuffer.RangeDeletion deletion) {
         Map.Entry<byte[], byte[]> lastInterval = endsByStart.lastEntry();
-        if (lastInterval == null || Arrays.compareUnsigned(lastInterval.getValue(), deletion.end()) < 0) {
+        if (lastInterval == null || Arrays.compareUnsigned(lastInterval.getValue(), deletion.start()) <= 0) {
             endsByStart.put(deletion.start(), deletion.end());
+        } else if (Arrays.compareUnsigned(lastInterval.getValue(), deletion.end()) < 0) {
+            endsByStart.put(lastInterval.getKey(), deletion.end());
         }
     }
 }

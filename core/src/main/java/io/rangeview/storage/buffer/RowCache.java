@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.runtime.NativeRegion;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.Family;
-import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -156,32 +155,14 @@ final class RowCache implements AutoCloseable {
                 shards.stream().mapToLong(RowCacheShard::getLiveBytes).sum());
     }
 
-    /** Returns a sink that applies each write to {@code target}, and all but {@link #removeRanges range deletions} to this cache. */
-    WriteSink wrapSink(WriteSink target) {
-        return new WriteSink() {
-            @Override
-            public void put(Family family, byte[] key, byte[] value) {
-                if (isCached(family)) {
-                    long hash = HASHER.hashBytesToLong(key);
-                    getShard(hash).putRecord((int) hash, key, value);
-                }
-                target.put(family, key, value);
-            }
-
-            @Override
-            public void delete(Family family, byte[] key) {
-                if (isCached(family)) {
-                    long hash = HASHER.hashBytesToLong(key);
-                    getShard(hash).removeRecord((int) hash);
-                }
-                target.delete(family, key);
-            }
-
-            @Override
-            public void deleteRange(Family family, byte[] start, byte[] end) {
-                target.deleteRange(family, start, end);
-            }
-        };
+    /** Takes a row that a flush writes, or its deletion if {@code value} is null. Only for a cache that {@linkplain #isCached holds rows}. */
+    void writeRow(byte[] key, byte @Nullable [] value) {
+        long hash = HASHER.hashBytesToLong(key);
+        if (value == null) {
+            getShard(hash).removeRecord((int) hash);
+        } else {
+            getShard(hash).putRecord((int) hash, key, value);
+        }
     }
 
     /** Frees the memory. No sink may be used afterwards, and {@link #findValue} finds nothing. */

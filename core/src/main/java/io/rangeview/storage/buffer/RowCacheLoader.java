@@ -122,7 +122,7 @@ final class RowCacheLoader implements AutoCloseable {
         // A larger step would outrun the growth of the cache.
         long stepBytes = Math.min(cache.getStripeBytes() * 3 / 4, MAX_STEP_BYTES);
         long endBytes = scannedBytes + stepBytes;
-        try (StoreSnapshot snapshot = new RoutedSnapshot(routing, routing.listAllStores());
+        try (StoreSnapshot snapshot = RoutedSnapshot.open(routing, routing.listAllStores());
                 StoreIterator rows =
                         snapshot.openIterator(Family.ROWS, nextKey, RangeBounds.getEndOfKeys(), false, true)) {
             while (rows.next()) {

@@ -1,6 +1,7 @@
 package io.rangeview.storage.buffer;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,12 @@ final class Versions {
 
     byte[] copyKey(long version) {
         return arena.readBytes(version + KEY_OFFSET, arena.readInt(version + KEY_LENGTH_OFFSET));
+    }
+
+    /** Makes {@code key} refer to the version's key in place, and returns it. */
+    ByteSlice borrowKey(long version, ByteSlice key) {
+        return key.setBytes(
+                arena.getChunk(version), (int) version + KEY_OFFSET, arena.readInt(version + KEY_LENGTH_OFFSET));
     }
 
     /** Returns the value of a version that is not a deletion. */

@@ -4,12 +4,10 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.WriteSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
@@ -259,35 +257,6 @@ final class WriteBuffer {
 
     Versions getVersions() {
         return versions;
-    }
-
-    /** Passes the final state of {@code copiedFamilies} to {@code sink}, each in key order. Nobody may write to the buffer any more. */
-    void copyTo(Set<Family> copiedFamilies, WriteSink sink) {
-        for (Family family : copiedFamilies) {
-            List<RangeDeletion> deletions = listRangeDeletions(family, LATEST);
-            deletions.forEach(deletion -> sink.deleteRange(family, deletion.start(), deletion.end()));
-            copyKeys(family, new byte[0], null, deletions, sink);
-        }
-    }
-
-    /** As {@link #copyTo}, for the keys in {@code [start, end)}, after {@code sink} has got {@code deletions}. A null {@code end} is unbounded. */
-    void copyKeys(Family family, byte[] start, byte @Nullable [] end, List<RangeDeletion> deletions, WriteSink sink) {
-        forEachAddress(families[family.ordinal()].keys(), start, end, address -> {
-            byte[] key = versions.copyKey(address);
-            if (!versions.isDeletion(address)) {
-                sink.put(family, key, versions.shareValue(address));
-            } else if (deletions.stream().noneMatch(deletion -> deletion.covers(key))) {
-                sink.delete(family, key);
-            }
-        });
-    }
-
-    /** Returns the lowest written key in {@code keys}, or null. Nobody may write to the buffer any more. */
-    byte @Nullable [] findFirstKey(Family family, KeyRange keys) {
-        long[] address = new long[1];
-        int count =
-                keys.isEmpty() ? 0 : families[family.ordinal()].keys().copyAscending(keys.start(), keys.end(), address);
-        return count == 0 ? null : versions.copyKey(address[0]);
     }
 
     /** Makes {@link #addEmptyInterval} ignore intervals that overlap {@code keys}, where the older layers may get records that do not pass through this buffer. */

@@ -8,21 +8,26 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.blob.BlobStore;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Snapshots of some stores of one {@link Routing}, with values in place of references. It refuses to read the other stores. */
-public final class RoutedSnapshot implements StoreSnapshot {
+public final class RoutedSnapshot<S extends StoreSnapshot> implements StoreSnapshot {
     private final Routing routing;
-    private final IdentityHashMap<BlobStore, StoreSnapshot> snapshotsByStore = new IdentityHashMap<>(4);
+    private final IdentityHashMap<BlobStore, S> snapshotsByStore = new IdentityHashMap<>(4);
 
-    public RoutedSnapshot(Routing routing, List<BlobStore> stores) {
+    public RoutedSnapshot(Routing routing, List<BlobStore> stores, Function<BlobStore, S> opener) {
         this.routing = routing;
         try {
-            stores.forEach(store -> snapshotsByStore.put(store, store.openResolvedSnapshot()));
+            stores.forEach(store -> snapshotsByStore.put(store, opener.apply(store)));
         } catch (RuntimeException exception) {
             close();
             throw exception;
         }
+    }
+
+    public static StoreSnapshot open(Routing routing, List<BlobStore> stores) {
+        return new RoutedSnapshot<>(routing, stores, BlobStore::openResolvedSnapshot);
     }
 
     @Override
@@ -65,8 +70,12 @@ public final class RoutedSnapshot implements StoreSnapshot {
         snapshotsByStore.values().forEach(StoreSnapshot::close);
     }
 
-    private StoreSnapshot getSnapshot(BlobStore store) {
-        StoreSnapshot snapshot = snapshotsByStore.get(store);
+    public boolean hasSnapshot(BlobStore store) {
+        return snapshotsByStore.containsKey(store);
+    }
+
+    public S getSnapshot(BlobStore store) {
+        S snapshot = snapshotsByStore.get(store);
         if (snapshot == null) {
             throw new IllegalArgumentException(
                     "a snapshot of another range cannot read the keys in " + store.getDirectory());

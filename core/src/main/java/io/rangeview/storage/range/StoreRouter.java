@@ -19,6 +19,7 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.rocks.RocksStore;
+import io.rangeview.storage.rocks.TableFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -79,6 +80,7 @@ public final class StoreRouter implements AutoCloseable {
     private volatile @Nullable RuntimeException failure;
     private @Nullable DedicatedStore extractionTarget;
     private volatile @Nullable RangeMaintenance maintenance;
+    private volatile Runnable routingListener = () -> {};
 
     /**
      * Takes over {@code sharedStore}, and opens the stores of its catalog.
@@ -110,6 +112,16 @@ public final class StoreRouter implements AutoCloseable {
 
     public Routing getRouting() {
         return routing;
+    }
+
+    /** Has {@code listener} called after each transition, while no flush runs. */
+    public void setRoutingListener(Runnable listener) {
+        routingListener = listener;
+    }
+
+    /** Returns false if all keys stay in the shared store. */
+    public boolean mayHaveDedicatedStores() {
+        return options.maxStoreCount() > 0 || routing.hasDedicatedStores();
     }
 
     /** Returns what {@code reader} gets from a routing that has stayed current. {@code discarder} gets its other results. */
@@ -156,6 +168,22 @@ public final class StoreRouter implements AutoCloseable {
     /** Runs one flush. {@code round} gets the routing, and the store of an extraction, which must get its range's writes too. */
     public void runRound(BiConsumer<Routing, @Nullable DedicatedStore> round) {
         runLocked(() -> round.accept(routing, extractionTarget));
+    }
+
+    /** Adds {@code rows} to the one store that has all of {@code bounds}. An extraction of those keys would miss them, so it ends. */
+    public void ingestRows(RangeBounds bounds, TableFileWriter rows) {
+        runLocked(() -> {
+            for (DedicatedStore store : routing.listDedicatedStores()) {
+                if (!store.getBounds().equals(bounds) && store.getBounds().overlapsTokens(bounds)) {
+                    throw new IllegalArgumentException(
+                            "a bulk write of " + bounds + " overlaps the store of " + store.getBounds());
+                }
+            }
+            if (extractionTarget != null && extractionTarget.getBounds().overlapsTokens(bounds)) {
+                extractionTarget = null;
+            }
+            routing.getStore(bounds.firstToken()).ingestRows(rows);
+        });
     }
 
     /** Returns the flushed records of a dedicated store as files. */
@@ -228,7 +256,7 @@ public final class StoreRouter implements AutoCloseable {
     public synchronized void startMaintenance(MaintenancePacer pacer) {
         RangeMaintenance started = new RangeMaintenance(this, sharedStore.createCollectorThread(pacer));
         maintenance = started;
-        if (options.maxStoreCount() > 0 || !routing.listDedicatedStores().isEmpty()) {
+        if (mayHaveDedicatedStores()) {
             started.startThread();
         }
         sharedStore.startMaintenance(pacer, () -> !started.isExtracting());
@@ -338,6 +366,7 @@ public final class StoreRouter implements AutoCloseable {
             if (replacedStore != null) {
                 replacedStores.add(replacedStore);
             }
+            routingListener.run();
         }
     }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -51,7 +52,7 @@ import org.rocksdb.SstFileMetaData;
 /**
  * One RocksDB instance. Its directory also holds its {@link StoreFormat}.
  *
- * <p>Every native call holds {@code usageLock} shared, or the monitor of a handle. {@link #close} takes both, so a
+ * <p>Every native call holds {@code usageLock} shared, or the lock of a handle. {@link #close} takes both, so a
  * worker that is still active gets a {@link StorageException} and never touches freed memory.
  */
 public final class RocksStore implements StoreReader, AutoCloseable {
@@ -524,9 +525,11 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return stamp;
     }
 
+    /** Many threads may read it at once. Each read holds {@code releaseLock} shared. */
     private final class RocksSnapshot implements StoreSnapshot, RocksHandle {
         private final Snapshot snapshot = database.getSnapshot();
-        private @Nullable ReadOptions pointReadOptions;
+        private final StampedLock releaseLock = new StampedLock();
+        private volatile @Nullable ReadOptions pointReadOptions;
         private boolean isReleased;
 
         @Override
@@ -534,44 +537,54 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             return family == Family.CHANGE_LOG ? findPackedValue(this, key) : readValue(family, key);
         }
 
-        private synchronized byte @Nullable [] readValue(Family family, byte[] key) {
-            checkNotReleased();
-            if (pointReadOptions == null) {
-                pointReadOptions = new ReadOptions().setSnapshot(snapshot);
-            }
-            try {
-                return database.get(getHandle(family), pointReadOptions, key);
-            } catch (RocksDBException exception) {
-                throw RocksErrors.translate(directory, exception);
-            }
-        }
-
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-            return use(() -> openSnapshotCursor(family, new Scan(start, end, isReversed, isBulkScan)));
+            return use(() -> read(() -> openRecords(family, snapshot, new Scan(start, end, isReversed, isBulkScan))));
         }
 
         @Override
-        public synchronized void close() {
-            if (!isReleased) {
-                isReleased = true;
-                if (pointReadOptions != null) {
-                    pointReadOptions.close();
+        public void close() {
+            long stamp = releaseLock.writeLock();
+            try {
+                if (!isReleased) {
+                    isReleased = true;
+                    CloseHelper.close(pointReadOptions);
+                    database.releaseSnapshot(snapshot);
+                    openHandles.remove(this);
                 }
-                database.releaseSnapshot(snapshot);
-                openHandles.remove(this);
+            } finally {
+                releaseLock.unlockWrite(stamp);
             }
         }
 
-        private synchronized StoreIterator openSnapshotCursor(Family family, Scan scan) {
-            checkNotReleased();
-            return openRecords(family, snapshot, scan);
+        private byte @Nullable [] readValue(Family family, byte[] key) {
+            return read(() -> {
+                ReadOptions current = pointReadOptions;
+                return database.get(getHandle(family), current == null ? createPointReadOptions() : current, key);
+            });
         }
 
-        private void checkNotReleased() {
-            if (isReleased) {
-                throw new StorageException("a snapshot of the store in " + directory + " is closed");
+        private synchronized ReadOptions createPointReadOptions() {
+            ReadOptions current = pointReadOptions;
+            if (current == null) {
+                current = new ReadOptions().setSnapshot(snapshot);
+                pointReadOptions = current;
+            }
+            return current;
+        }
+
+        private <T> T read(NativeCall<T> call) {
+            long stamp = releaseLock.readLock();
+            try {
+                if (isReleased) {
+                    throw new StorageException("a snapshot of the store in " + directory + " is closed");
+                }
+                return call.call();
+            } catch (RocksDBException exception) {
+                throw RocksErrors.translate(directory, exception);
+            } finally {
+                releaseLock.unlockRead(stamp);
             }
         }
     }

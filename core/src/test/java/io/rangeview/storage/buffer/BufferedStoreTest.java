@@ -21,6 +21,7 @@ import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
+import io.rangeview.storage.tier.RocksTier;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -368,9 +369,11 @@ final class BufferedStoreTest {
 
     private BufferedStore openStore(long bufferBytes) {
         return new BufferedStore(
-                new StoreRouter(
-                        new BlobStore(openDatabase(), pacer, new BlobOptions(bufferBytes, 0, 0)),
-                        RangeOptions.SHARED_ONLY),
+                new RocksTier(
+                        new StoreRouter(
+                                new BlobStore(openDatabase(), pacer, new BlobOptions(bufferBytes, 0, 0)),
+                                RangeOptions.SHARED_ONLY),
+                        Runnable::run),
                 new RowCache(256 << 10),
                 new IntervalCache(256 << 10),
                 bufferBytes,

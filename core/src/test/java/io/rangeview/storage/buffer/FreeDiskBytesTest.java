@@ -16,6 +16,7 @@ import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.storage.tier.RocksTier;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ final class FreeDiskBytesTest {
                 directory, new RocksOptions(role, cache, pacer, BUFFER_BYTES).setCompactionSpace(compactionSpace));
         blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, BUFFER_BYTES), disk);
         store = new BufferedStore(
-                new StoreRouter(blobStore, RangeOptions.SHARED_ONLY),
+                new RocksTier(new StoreRouter(blobStore, RangeOptions.SHARED_ONLY), Runnable::run),
                 new RowCache(0),
                 new IntervalCache(0),
                 BUFFER_BYTES,

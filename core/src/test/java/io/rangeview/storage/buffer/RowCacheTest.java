@@ -19,17 +19,21 @@ import org.junit.jupiter.api.Test;
 final class RowCacheTest {
     private final RowCache cache = new RowCache(1 << 20);
     private final NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Arrays::compareUnsigned);
-    private final WriteSink sink = cache.wrapSink(new MapSink(expectedRows));
+    private final WriteSink sink = new MapSink(cache, expectedRows);
     private final SplittableRandom random = new SplittableRandom(1);
 
-    private record MapSink(NavigableMap<byte[], byte[]> rows) implements WriteSink {
+    private record MapSink(RowCache cache, NavigableMap<byte[], byte[]> rows) implements WriteSink {
         @Override
         public void put(Family family, byte[] key, byte[] value) {
+            if (cache.isCached(family)) {
+                cache.writeRow(key, value);
+            }
             rows.put(key, value);
         }
 
         @Override
         public void delete(Family family, byte[] key) {
+            cache.writeRow(key, null);
             rows.remove(key);
         }
 
@@ -161,7 +165,7 @@ final class RowCacheTest {
     @Test
     void compressesTheRowsOfABulkLoadBeforeItEvictsAgain() {
         try (var rows = new RowCache(2 << 20, 4 << 20)) {
-            WriteSink bulkSink = rows.wrapSink(new MapSink(expectedRows));
+            WriteSink bulkSink = new MapSink(rows, expectedRows);
             IntStream.range(0, 13_500).forEach(row -> bulkSink.put(Family.ROWS, encodeKey(row), createText(400)));
             assertThat(countCorrectHits(rows)).isLessThan(9000);
 
@@ -188,7 +192,7 @@ final class RowCacheTest {
     @Test
     void returnsOnlyTheLastWrittenValueWhileCapacityChanges() {
         try (var rows = new RowCache(1 << 20, 6 << 20)) {
-            WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
+            WriteSink rowSink = new MapSink(rows, expectedRows);
             for (int step = 1; step <= 1000; step++) {
                 for (int count = 0; count < 100; count++) {
                     rowSink.put(
@@ -209,7 +213,7 @@ final class RowCacheTest {
     void growsIntoSpareMemoryAndShrinksToItsMinimum() {
         try (var rows = new RowCache(1 << 20, 8 << 20)) {
             assertThat(rows.isAdjustable()).isFalse();
-            WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
+            WriteSink rowSink = new MapSink(rows, expectedRows);
             for (int step = 0; step < 100; step++) {
                 IntStream.range(step * 100, (step + 1) * 100)
                         .forEach(row -> rowSink.put(Family.ROWS, encodeKey(row), createValue(400)));
@@ -268,7 +272,7 @@ final class RowCacheTest {
 
     /** Reads each row first, as apply does. Without hits, the cache assumes a bulk load and pauses compression. */
     private void writeTextRows(RowCache rows, IntStream rowNumbers) {
-        WriteSink rowSink = rows.wrapSink(new MapSink(expectedRows));
+        WriteSink rowSink = new MapSink(rows, expectedRows);
         rowNumbers.forEach(row -> {
             var _ = rows.findValue(Family.ROWS, encodeKey(row));
             rowSink.put(Family.ROWS, encodeKey(row), createText(400));

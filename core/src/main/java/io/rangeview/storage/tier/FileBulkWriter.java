@@ -1,9 +1,11 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.tier;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.BulkWriteTarget;
 import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BulkCellWriter;
@@ -11,17 +13,18 @@ import io.rangeview.storage.rocks.TableFileWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes many rows to a table file, and many large cells to a blob file, past the write buffer. See journal/design/view-stores.md. */
+/** Writes many rows to a table file, and many large cells to a blob file, past the memory layer. See journal/design/view-stores.md. */
 final class FileBulkWriter implements BulkWriter {
-    /** Each table file counts toward the next compaction, so it must have this fraction of a buffer. */
+    /** Each table file counts toward the next compaction, so it must have this fraction of a checkpoint. */
     private static final int MIN_TABLE_FILE_DIVISOR = 32;
 
-    /** The first values go to the buffer, because only more are worth a file and two syncs. */
+    /** The first values go to the memory layer, because only more are worth a file and two syncs. */
     private static final int MAX_BUFFERED_VALUE_BYTES = 128 << 10;
 
-    private final BufferedStore store;
+    private final RocksTier tier;
+    private final RangeBounds range;
+    private final BulkWriteTarget target;
     private final BlobStore files;
-    private final long precedingFlushNumber;
     private final BulkCellWriter cellWriter;
     private final WriteSet bufferedCells = new WriteSet();
     private WriteSet bufferedRows = new WriteSet();
@@ -30,11 +33,11 @@ final class FileBulkWriter implements BulkWriter {
     private byte[] lastKey = new byte[0];
     private boolean isSynced;
 
-    /** {@code files} holds all flushed records of {@code store}. */
-    FileBulkWriter(BufferedStore store, BlobStore files, long precedingFlushNumber) {
-        this.store = store;
-        this.files = files;
-        this.precedingFlushNumber = precedingFlushNumber;
+    FileBulkWriter(RocksTier tier, RangeBounds range, BulkWriteTarget target) {
+        this.tier = tier;
+        this.range = range;
+        this.target = target;
+        this.files = tier.getRouter().getRouting().getSharedStore();
         this.cellWriter = files.createCellWriter();
     }
 
@@ -47,7 +50,7 @@ final class FileBulkWriter implements BulkWriter {
             return;
         }
         bufferedRows.put(Family.ROWS, key, record);
-        if (bufferedRows.getByteCount() >= store.getBulkWriteBytes() / MIN_TABLE_FILE_DIVISOR) {
+        if (bufferedRows.getByteCount() >= target.getBulkWriteBytes() / MIN_TABLE_FILE_DIVISOR) {
             rowWriter = files.getDatabase().createTableFileWriter();
             for (WriteSet.Operation operation : bufferedRows.getOperations()) {
                 WriteSet.Put put = (WriteSet.Put) operation;
@@ -59,7 +62,9 @@ final class FileBulkWriter implements BulkWriter {
 
     @Override
     public void addLargeCell(byte[] key, ByteReader value, byte @Nullable [] digest) {
-        if (bufferedCells.getByteCount() + value.getRemaining() <= MAX_BUFFERED_VALUE_BYTES) {
+        // A reference in the memory layer would point into the wrong store once its range has moved.
+        if (tier.getRouter().mayHaveDedicatedStores()
+                || bufferedCells.getByteCount() + value.getRemaining() <= MAX_BUFFERED_VALUE_BYTES) {
             bufferedCells.put(Family.LARGE_CELLS, key, value.readRaw(value.getRemaining()));
         } else {
             cellWriter.addCell(key, value, digest);
@@ -80,11 +85,11 @@ final class FileBulkWriter implements BulkWriter {
     @Override
     public void commitWrites(WriteSet writes) {
         syncFiles();
-        if (rowWriter != null) {
-            store.ingestRows(
-                    rowWriter,
+        TableFileWriter rows = rowWriter;
+        if (rows != null) {
+            target.commitRows(
                     new KeyRange(Objects.requireNonNull(firstKey), KeyRange.getSuccessor(lastKey)),
-                    precedingFlushNumber);
+                    () -> tier.ingestRows(range, rows));
         }
         bufferedRows.addAll(bufferedCells);
         bufferedRows.addAll(writes);
@@ -92,7 +97,7 @@ final class FileBulkWriter implements BulkWriter {
             return;
         }
         var deduplicatedWrites = files.deduplicateWrites(bufferedRows);
-        store.writeToBuffer(flushNumber -> {
+        target.writePlanned(flushNumber -> {
             WriteSet allWrites = cellWriter.publishFile(flushNumber);
             allWrites.addAll(deduplicatedWrites.createWriteSet(flushNumber));
             return allWrites;
