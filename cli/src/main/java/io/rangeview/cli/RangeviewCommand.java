@@ -38,7 +38,6 @@ import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
 import io.rangeview.server.BuildVersion;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -141,7 +140,6 @@ public final class RangeviewCommand {
         return commandLine
                 .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
                 .registerConverter(CpuList.class, createConverter(CpuList::parseList))
-                .registerConverter(Instant.class, createConverter(RestoreCommand::parseTime))
                 .registerConverter(QualifiedName.class, createConverter(QualifiedName::parseName))
                 .registerConverter(RangeInterval.class, createConverter(RangeInterval::parseInterval))
                 .registerConverter(TablePart.class, createConverter(TablePart::parsePart))

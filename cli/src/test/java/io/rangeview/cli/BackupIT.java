@@ -380,6 +380,47 @@ class BackupIT {
     }
 
     @Test
+    void restoresNewerOfLatestBackupAndArchiveByDefault() throws Exception {
+        String firstName = runCommand("backup", "--to", directory, "--continuous", "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("backup")
+                .asText();
+        List<String> backupRows = readRows(session, "stops");
+        session.execute("UPDATE freight.stops SET driver = 80 WHERE id = 8 AND stop = 1");
+        List<String> archivedRows = readRows(session, "stops");
+        // This waits until the archive has the write.
+        runCommand("restore", "--from", directory, "--at", Instant.now(), "--verify-only")
+                .assertSuccess();
+        var status = runCommand("status", "--json").assertSuccess().parseJson();
+        runCommand("jobs", "cancel", status.at("/backup/archive/job_id").asLong())
+                .assertSuccess();
+
+        assertThat(restoreCopy(archivedRows)).contains(firstName + " and its changes up to 2");
+        assertThat(restoreCopy(archivedRows, "--at=latest")).contains("and its changes up to");
+        assertThat(restoreCopy(backupRows, "--backup=" + firstName)).doesNotContain("changes");
+
+        session.execute("UPDATE freight.stops SET driver = 81 WHERE id = 8 AND stop = 1");
+        runCommand("backup", "--to", directory).assertSuccess();
+        assertThat(restoreCopy(readRows(session, "stops")))
+                .contains("Backup 00000002")
+                .doesNotContain("changes");
+        assertThat(restoreCopy(readRows(session, "stops"), "--at=latest")).doesNotContain("changes");
+    }
+
+    /** Restores the table under another name, compares it with {@code expectedRows}, and returns the command's output. */
+    private String restoreCopy(List<String> expectedRows, String... options) throws Exception {
+        Stream<Object> arguments = Stream.of(
+                "restore", "--from", directory, "--table=freight.stops", "--as=freight.latest", "--skip-views");
+        String output = runCommand(Stream.concat(arguments, Stream.of(options)).toArray())
+                .assertSuccess()
+                .output();
+        assertThat(readRows(session, "latest")).isEqualTo(expectedRows);
+        session.execute("DROP TABLE freight.latest");
+        return output;
+    }
+
+    @Test
     void refusesBackupToLocationOfAnotherClusterAndRestoresFromIt() throws Exception {
         runCommand("backup", "--to", directory).assertSuccess();
         Path manifestDirectory = directory.resolve("backups");

@@ -66,6 +66,7 @@ final class ReusedJobIdTest {
                 "/backups",
                 "first",
                 null,
+                null,
                 List.of());
     }
 }

@@ -51,7 +51,8 @@ public final class RestorePlan {
                 .toList();
         if (options.table() != null && sourceTables.isEmpty()) {
             throw createInvalid("the backup has no table " + options.table() + "; its tables are "
-                    + tables.stream().map(Table::getQualifiedName).toList());
+                    + tables.stream().map(Table::getQualifiedName).toList()
+                    + ". If it was dropped, choose an earlier state with --at or --backup");
         }
     }
 

@@ -132,7 +132,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
         if (roundName == null || iteration > MAX_CUT_ITERATIONS) {
             throw BackupException.createInvalid("the archive does not hold "
                     + (iteration == 1 ? "the changes up to " : "all logged batches that ran at ")
-                    + time + "; choose another time");
+                    + time + RangeCut.EARLIER_TIME_ADVICE);
         }
         return driver.readJsonFile(roundName.getFileName(series.backupName()), ArchiveSeries.Round.class)
                 .thenCompose(round -> runCutTasks(driver, round, selection).thenCompose(cuts -> {

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Starts a backup or a restore. A backup takes only {@code location}, {@code continuous}, {@code keepSeconds} and {@code newLocation}.
  *
  * @param location an absolute directory that all nodes share, or {@code s3://BUCKET/PREFIX}
- * @param backup the name of the backup to restore; null means the newest
+ * @param backup the name of the backup to restore, without its archive
  * @param table {@code keyspace.table} in the backup; null restores all keyspaces and roles
  * @param targetTable the name that {@code table} gets; null keeps its name
  * @param skipViews restore no view
  * @param verifyOnly only check the files of the backup
- * @param at the ISO 8601 time to restore, instead of a backup
+ * @param at the ISO 8601 time to restore, or {@link #LATEST_TIME}, which is the default without {@code backup}
  * @param continuous also archive all later changes
  * @param keepSeconds delete the backups that no restore within this period needs; 0 deletes none
  * @param newLocation accept a directory that has lost the backups that this cluster wrote there
@@ -29,7 +29,10 @@ public record BackupRequest(
         boolean continuous,
         long keepSeconds,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newLocation) {
-    /** Creates the request for a restore of a backup without its archive. */
+    /** The value of {@code at} that selects the newer of the latest backup and the latest archived time. */
+    public static final String LATEST_TIME = "latest";
+
+    /** Creates the request for a restore of {@code backup}, or of the latest state if that is null. */
     public BackupRequest(
             @Nullable String location,
             @Nullable String backup,
@@ -63,7 +66,7 @@ public record BackupRequest(
                 newLocation);
     }
 
-    /** Returns the request for a backup, or for a restore of the whole newest backup. */
+    /** Returns the request for a backup, or for a restore of the whole latest state. */
     public static BackupRequest ofLocation(@Nullable String location) {
         return new BackupRequest(location, null, null, null, false, false);
     }

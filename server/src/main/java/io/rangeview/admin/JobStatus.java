@@ -1,6 +1,7 @@
 package io.rangeview.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.rangeview.backup.format.RangeCut;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param location of a backup or restore, whose {@code rebuiltRows} and {@code scannedBytes} are what it has copied
  * @param backup the name of the backup at {@code location}; empty if the job has none
  * @param notice how the result of a restore differs from its backup, if it may
+ * @param at the ISO 8601 time up to which a restore replays the archive; null for a backup alone
  * @param nodes their parts of the current phase, from the least advanced node on; empty for a job that has ended, a backup or a restore
  */
 public record JobStatus(
@@ -47,6 +49,7 @@ public record JobStatus(
         @Nullable String location,
         @Nullable String backup,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String notice,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String at,
         List<NodeProgress> nodes) {
     public JobStatus {
         nodes = Objects.requireNonNullElse(nodes, List.of()); // Release 0.5.0 lists none.
@@ -81,6 +84,11 @@ public record JobStatus(
 
     public boolean isFailedBackup() {
         return kind.equals("BACKUP") && state.equals("FAILED");
+    }
+
+    /** Returns whether this restore has failed because logged batches leave no exact state at its time. */
+    public boolean hasInexactTime() {
+        return at != null && failure != null && failure.endsWith(RangeCut.EARLIER_TIME_ADVICE);
     }
 
     public boolean hasFoundDrift() {

@@ -37,6 +37,7 @@ abstract class BackupJobCommand extends BaseCommand {
             String state,
             @Nullable String location,
             @Nullable String backup,
+            @Nullable String at,
             long copiedRows,
             long copiedBytes,
             @Nullable String failure) {}
@@ -46,15 +47,14 @@ abstract class BackupJobCommand extends BaseCommand {
         checkOptions();
         ClusterClient client = connection.createClusterClient();
         prepareJob(client);
-        JobStatus startedJob = startJob(client.connectToLiveNode());
-        getErrorOutput().println("Started job " + startedJob.id() + "; it continues if this command is interrupted.");
-        JobStatus job = client.waitUntilJobEnds(startedJob);
+        JobStatus job = runJob(client);
         if (isJson) {
             printJson(new Result(
                     job.id(),
                     job.state(),
                     job.location(),
                     job.backup(),
+                    job.at(),
                     job.rebuiltRows(),
                     job.scannedBytes(),
                     job.failure()));
@@ -73,6 +73,12 @@ abstract class BackupJobCommand extends BaseCommand {
                             JobReports.describeProgress(job), describeContent(job), job.location(), outcome);
         }
         return ExitCode.OK;
+    }
+
+    JobStatus runJob(ClusterClient client) throws InterruptedException {
+        JobStatus startedJob = startJob(client.connectToLiveNode());
+        getErrorOutput().println("Started job " + startedJob.id() + "; it continues if this command is interrupted.");
+        return client.waitUntilJobEnds(startedJob);
     }
 
     void checkOptions() {}

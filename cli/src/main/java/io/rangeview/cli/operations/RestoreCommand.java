@@ -1,5 +1,7 @@
 package io.rangeview.cli.operations;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.admin.AdminClient;
 import io.rangeview.admin.BackupRequest;
 import io.rangeview.admin.JobStatus;
@@ -12,8 +14,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "restore", description = "Restore a backup into the running cluster, and wait for the views.")
+@Command(
+        name = "restore",
+        description = "Restore the latest state of a location into the cluster, and wait for the views.")
 public final class RestoreCommand extends BackupJobCommand {
+    private static final int MAX_EARLIER_ATTEMPT_COUNT = 10;
+
     @Option(
             names = "--from",
             required = true,
@@ -21,16 +27,16 @@ public final class RestoreCommand extends BackupJobCommand {
             description = "A directory that all nodes share, or s3://BUCKET/PREFIX.")
     String location;
 
-    @Option(names = "--backup", paramLabel = "NAME", description = "The backup to restore (default: the newest).")
+    @Option(names = "--backup", paramLabel = "NAME", description = "Restore this backup, without the changes after it.")
     @Nullable
     String backupName;
 
     @Option(
             names = "--at",
             paramLabel = "TIME",
-            description = "Restore the state at this time, such as 2027-01-08T14:30:00Z.")
+            description = "Restore the state at this time, such as 2027-01-08T14:30:00Z (default: latest).")
     @Nullable
-    Instant time;
+    String timeText;
 
     @Option(names = "--table", paramLabel = "KS.T", description = "Restore one table (default: all, and the roles).")
     @Nullable
@@ -46,19 +52,39 @@ public final class RestoreCommand extends BackupJobCommand {
     @Option(names = "--verify-only", description = "Read and check the backup, and change nothing.")
     boolean isVerifyOnly;
 
+    /** Null selects the latest state, or {@link #backupName}. */
+    private @Nullable Instant time;
+
     @Override
     void checkOptions() {
         if (targetTable != null && table == null) {
             throw createUsageError("--as needs --table");
         }
-        if (time != null && backupName != null) {
+        if (timeText != null && backupName != null) {
             throw createUsageError("give either --at or --backup");
+        }
+        if (timeText != null && !timeText.equalsIgnoreCase(BackupRequest.LATEST_TIME)) {
+            time = parseTime(timeText);
         }
     }
 
     @Override
     String describeContent(JobStatus job) {
-        return super.describeContent(job) + (time == null ? "" : " and its changes up to " + time);
+        return super.describeContent(job) + (job.at() == null ? "" : " and its changes up to " + job.at());
+    }
+
+    /** The end of the archive can have no exact state, and the user has not chosen it. So the preceding seconds take its place. */
+    @Override
+    JobStatus runJob(ClusterClient client) throws InterruptedException {
+        boolean isLatest = time == null;
+        JobStatus job = super.runJob(client);
+        for (int count = 0; isLatest && job.hasInexactTime() && count < MAX_EARLIER_ATTEMPT_COUNT; count++) {
+            time = Instant.parse(requireNonNull(job.at())).minusSeconds(1);
+            getErrorOutput()
+                    .println("Logged batches leave no exact state at " + job.at() + "; restoring " + time + ".");
+            job = super.runJob(client);
+        }
+        return job;
     }
 
     @Override
@@ -81,17 +107,17 @@ public final class RestoreCommand extends BackupJobCommand {
     }
 
     /** Also accepts the output of {@code date --rfc-3339} and {@code date -Ins}. */
-    public static Instant parseTime(String text) {
+    private Instant parseTime(String text) {
         try {
             return ZonedDateTime.parse(text.strip()
                             .replace(' ', 'T')
                             .replace(',', '.')
                             .replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2"))
                     .toInstant();
-        } catch (DateTimeParseException exception) {
-            throw new IllegalArgumentException(
-                    "expected an ISO 8601 time with Z or an offset, such as 2027-01-08T14:30:00Z, got '" + text + "'",
-                    exception);
+        } catch (DateTimeParseException _) {
+            throw createUsageError(
+                    "--at: expected an ISO 8601 time with Z or an offset, such as 2027-01-08T14:30:00Z, or latest, got '"
+                            + text + "'");
         }
     }
 }

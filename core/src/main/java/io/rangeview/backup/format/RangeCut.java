@@ -34,6 +34,9 @@ public record RangeCut(
      */
     public static final long MAX_PREPARE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
+    /** Ends the failure of a restore whose time has no exact cut. A job stores only the text of its failure. */
+    public static final String EARLIER_TIME_ADVICE = "; choose an earlier time";
+
     /** Bounds the size of a task. */
     public static final int MAX_OUTLIER_COUNT = 100_000;
 

@@ -110,7 +110,7 @@ final class CutSelector {
     CutSelector findNextPass() {
         if (needsLaterTransaction && passingIndexes.equals(knownPassingIndexes)) {
             throw BackupException.createInvalid(
-                    "a logged batch that ran at that time depends on a later one; choose an earlier time");
+                    "a logged batch that ran at that time depends on a later one" + RangeCut.EARLIER_TIME_ADVICE);
         }
         return needsLaterTransaction ? new CutSelector(task, passingIndexes) : null;
     }
@@ -274,7 +274,8 @@ final class CutSelector {
     private void selectPart(TransactionPart part) {
         if (entryElements.stream().anyMatch(element -> element.change() instanceof ArchivedChange.DiscardedPart)) {
             throw BackupException.createInvalid(
-                    "a logged batch that ran at that time is incomplete, because the rows of a truncated or dropped table were released before it had finished; choose an earlier time");
+                    "a logged batch that ran at that time is incomplete, because the rows of a truncated or dropped table were released before it had finished"
+                            + RangeCut.EARLIER_TIME_ADVICE);
         }
         if (task.outlierMicros() != null && part.transactionMicros() > getMaxBoundMicros()) {
             addOutlier(part.transactionMicros());

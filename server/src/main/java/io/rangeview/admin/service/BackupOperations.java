@@ -155,7 +155,7 @@ final class BackupOperations {
                     HTTP_BAD_REQUEST,
                     "a restore takes at most one of the fields at and backup, and none of continuous, keep_seconds and new_location");
         }
-        if (request.at() != null) {
+        if (request.at() != null && !request.at().equals(BackupRequest.LATEST_TIME)) {
             return startRestoreAtTime(location, request, parseTime(request.at()));
         }
         String name = findBackupName(location, request.backup());
@@ -164,6 +164,18 @@ final class BackupOperations {
         try {
             byte[] file = awaitStorage(storage.readFile(location, fileName));
             Manifest manifest = BackupFile.decodeJson(fileName, file, Manifest.class);
+            ArchiveSeries series = request.backup() != null
+                    ? null
+                    : readRestorableTimes(location)
+                            .findNewestSeries(createLossFilter(location))
+                            .orElse(null);
+            if (series != null && series.rounds().getLast().endMicros() > manifest.timeMicros()) {
+                return startArchiveRestore(
+                        location,
+                        request,
+                        series.backupName(),
+                        series.rounds().getLast().endMicros());
+            }
             RestorePlan plan = new RestorePlan(manifest.schema(), options);
             if (!request.verifyOnly()) {
                 ClusterMetadata metadata = metadataAccess.readLatest();
@@ -180,7 +192,6 @@ final class BackupOperations {
         return startJob(JobKind.RESTORE, options, request.verifyOnly());
     }
 
-    /** Only the job finds the schema of {@code time}, so it checks for conflicts in its first phase. */
     private JobStatus startRestoreAtTime(String location, BackupRequest request, Instant time) {
         long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
         RestorableTimes times = readRestorableTimes(location);
@@ -189,6 +200,11 @@ final class BackupOperations {
                         HTTP_NOT_FOUND,
                         time + " is outside the archive at " + location + "; "
                                 + times.mapSeries(createLossFilter(location)).describeIntervals()));
+        return startArchiveRestore(location, request, name, timeMicros);
+    }
+
+    /** Only the job finds the schema of {@code timeMicros}, so it checks for conflicts in its first phase. */
+    private JobStatus startArchiveRestore(String location, BackupRequest request, String name, long timeMicros) {
         return startJob(
                 JobKind.RESTORE,
                 new BackupOptions(
@@ -215,7 +231,8 @@ final class BackupOperations {
             return Instant.parse(text);
         } catch (DateTimeParseException _) {
             throw new AdminException(
-                    HTTP_BAD_REQUEST, "at must be an ISO 8601 time such as 2027-01-08T14:30:00Z, got " + text);
+                    HTTP_BAD_REQUEST,
+                    "at must be latest or an ISO 8601 time such as 2027-01-08T14:30:00Z, got " + text);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.rangeview.admin.service;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
@@ -121,6 +123,9 @@ final class JobOperations {
                 backup == null ? null : backup.location(),
                 backup == null ? null : backup.backupName(),
                 HiddenKeyspace.describeRename(job, metadata.schema()),
+                backup == null || backup.restoreTimeMicros() == 0
+                        ? null
+                        : Instant.EPOCH.plus(backup.restoreTimeMicros(), ChronoUnit.MICROS).toString(),
                 JobNodes.listNodes(metadata, job, statuses));
     }
 

@@ -34,6 +34,14 @@ record RestorableTimes(List<ArchiveSeries> series) {
                 .or(() -> findBackupName(timeMicros));
     }
 
+    /** Returns the newest series that has a round after {@code lossFilter}. The order of the backups decides, and no clock. */
+    Optional<ArchiveSeries> findNewestSeries(UnaryOperator<ArchiveSeries> lossFilter) {
+        return series.reversed().stream()
+                .map(lossFilter)
+                .filter(candidate -> !candidate.rounds().isEmpty())
+                .findFirst();
+    }
+
     RestorableTimes mapSeries(UnaryOperator<ArchiveSeries> mapper) {
         return new RestorableTimes(series.stream().map(mapper).toList());
     }

@@ -62,6 +62,7 @@ class JobEstimatorTest {
                 null,
                 null,
                 null,
+                null,
                 List.of());
         return estimator.estimateJobs(List.of(job), _ -> List.of(), nowMillis).getFirst();
     }
