@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,8 @@ public final class RestorePlan {
                         stagedIds,
                         schema.tables().stream()
                                 .filter(table -> !table.keyspace().equals(StagedTables.getKeyspaceName(jobId)))
-                                .toList())
+                                .toList(),
+                        table -> DroppedEncryption.dropOptions(table, jobId))
                 : schema;
     }
 
@@ -132,6 +134,11 @@ public final class RestorePlan {
      * @param storedIds the id under which the ranges store the rows of each table, by its id in the source
      */
     Schema publishTables(Schema schema, Map<Integer, Integer> storedIds, List<Table> otherTables) {
+        return publishTables(schema, storedIds, otherTables, UnaryOperator.identity());
+    }
+
+    private Schema publishTables(
+            Schema schema, Map<Integer, Integer> storedIds, List<Table> otherTables, UnaryOperator<Table> tableMapper) {
         Schema otherSchema = schema.withTables(otherTables);
         List<Table> tables = new ArrayList<>(otherTables);
         int nextId = schema.nextTableId();
@@ -155,6 +162,7 @@ public final class RestorePlan {
                 tables.add(checkName(newView, otherSchema));
             }
         }
+        tables.subList(otherTables.size(), tables.size()).replaceAll(tableMapper);
         return addKeyspaces(schema, tables);
     }
 

@@ -54,6 +54,29 @@ final class RestorePlanTest {
                 .containsExactly("other.shipments_" + view.name());
     }
 
+    @Test
+    void dropsAndReportsEncryptionOptionsOfTablesAndViews() {
+        Map<String, String> options = Map.of("compression", "{'class': 'Encryptor'}", "comment", "'cipher'");
+        Table view = Shipments.createDriverView(2);
+        var backupOptions = new BackupOptions("/backups", "first", null, null, false);
+        var plan = new RestorePlan(
+                KEYSPACE_SCHEMA.withTables(List.of(Shipments.TABLE.withOptions(options), view.withOptions(options))),
+                backupOptions);
+
+        Schema schema = plan.publishTables(plan.stageTables(Schema.EMPTY, 7, null), 7);
+
+        assertThat(schema.tables())
+                .hasSize(2)
+                .allSatisfy(table ->
+                        assertThat(table.options()).containsKey("comment").doesNotContainKey("compression"));
+        assertThat(DroppedEncryption.describeTables(7, schema))
+                .contains("freight.shipments, " + view.getQualifiedName() + " were dropped");
+        assertThat(DroppedEncryption.describeTables(8, schema)).isNull();
+        assertThat(DroppedEncryption.describeTables(
+                        7, new RestorePlan(schema, backupOptions).checkConflicts(Schema.EMPTY)))
+                .isNull();
+    }
+
     private static UserType addField(CqlType fieldType) {
         return new UserType(TYPE.keyspace(), TYPE.name(), List.of("a", "b"), List.of(ScalarType.INT, fieldType), true);
     }

@@ -2,6 +2,7 @@ package io.rangeview.query;
 
 import static io.rangeview.query.QueryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.rangeview.query.api.QueryException.Kind;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaStatementTest {
     private static final String VIEW_QUERY =
@@ -85,6 +87,52 @@ class SchemaStatementTest {
         assertThat(fixture.executeQuery(create.formatted("equal", clusterCopyCount))
                         .warnings())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "compression = {'class': 'EncryptingLZ4Compressor'}",
+                "compression = {'sstable_compression': 'org.apache.cassandra.io.compress.Encryptor'}",
+                "compression = {'class': 'LZ4Compressor', 'cipher_algorithm': 'DESede'}",
+                "comment = 'a' AND compression = {'class': 'Custom', 'Secret_Key_Strength': 128}",
+                "compaction = {'class': 'Custom', 'key_provider': 'KmipKeyProviderFactory'}",
+                "extensions = {'scylla_encryption_options': '0x00'}"
+            })
+    void refusesEncryptionInEveryStatement(String options) {
+        String view = " AS SELECT * FROM plain WHERE v IS NOT NULL AND id IS NOT NULL PRIMARY KEY (v, id)";
+        fixture.executeQuery("CREATE TABLE plain (id int PRIMARY KEY, v text)");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW plain_view" + view);
+
+        for (String statement : List.of(
+                "CREATE TABLE secret (id int PRIMARY KEY)",
+                "CREATE TABLE IF NOT EXISTS plain (id int PRIMARY KEY, v text)",
+                "ALTER TABLE plain",
+                "CREATE MATERIALIZED VIEW secret_view" + view,
+                "ALTER MATERIALIZED VIEW plain_view")) {
+            assertThatThrownBy(() -> fixture.executeQuery(statement + " WITH " + options))
+                    .hasMessageContaining("asks for encryption");
+        }
+    }
+
+    @Test
+    void warnsOfEachOptionWithoutEffect() {
+        assertThat(fixture.executeQuery("CREATE TABLE packed (id int PRIMARY KEY) WITH comment = '{encrypted}'"
+                                + " AND compression = {'class': 'ZstdCompressor'} AND gc_grace_seconds = 1")
+                        .warnings())
+                .containsExactly("these options have no effect: compression, gc_grace_seconds");
+        assertThat(fixture.executeQuery("ALTER TABLE packed WITH caching = {'keys': 'NONE'}")
+                        .warnings())
+                .containsExactly("these options have no effect: caching");
+        assertThat(fixture.executeQuery("ALTER TABLE packed WITH default_time_to_live = 5 AND cdc = true")
+                        .warnings())
+                .isEmpty();
+        assertThat(fixture.executeQuery("CREATE KEYSPACE volatile WITH durable_writes = false"
+                                + " AND replication = {'class': 'SimpleStrategy', 'replication_factor': 1}")
+                        .warnings())
+                .singleElement()
+                .asString()
+                .startsWith("durable_writes = false has no effect");
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 public final class KeyspaceChanges {
 
     private static final String REPLICATION = "replication";
+    private static final String DURABLE_WRITES = "durable_writes";
 
     private KeyspaceChanges() {}
 
@@ -68,8 +69,17 @@ public final class KeyspaceChanges {
                         .toList());
     }
 
-    /** Warns if the replication options ask for a site that the cluster lacks, or for other numbers of copies than it keeps. */
     static List<String> getWarnings(List<Property> properties, ClusterMetadata metadata) {
+        List<String> warnings = new ArrayList<>(getReplicationWarnings(properties, metadata));
+        if (properties.stream()
+                .anyMatch(property -> property.name().equals(DURABLE_WRITES) && !PropertyValues.getBoolean(property))) {
+            warnings.add("durable_writes = false has no effect: every write is synced to a majority");
+        }
+        return warnings;
+    }
+
+    /** Warns if the replication options ask for a site that the cluster lacks, or for other numbers of copies than it keeps. */
+    private static List<String> getReplicationWarnings(List<Property> properties, ClusterMetadata metadata) {
         List<String> sites = metadata.listSites();
         Map<String, Integer> factors = new TreeMap<>();
         for (Property property : properties) {
@@ -120,7 +130,7 @@ public final class KeyspaceChanges {
         for (Property property : properties) {
             switch (property.name()) {
                 case REPLICATION -> replication = new TreeMap<>(PropertyValues.getMap(property));
-                case "durable_writes" -> hasDurableWrites = PropertyValues.getBoolean(property);
+                case DURABLE_WRITES -> hasDurableWrites = PropertyValues.getBoolean(property);
                 default -> throw PropertyValues.createError("unknown keyspace option " + property.name());
             }
         }

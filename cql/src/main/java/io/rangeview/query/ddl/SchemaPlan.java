@@ -51,6 +51,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        IneffectiveOptions.checkEncryption(statement);
         return statement instanceof SchemaStatement.RenameView rename
                 ? new ViewRenaming(rename, execution.database()).awaitBuilds().thenCompose(_ -> commitChange(execution))
                 : commitChange(execution);
@@ -216,7 +217,7 @@ public record SchemaPlan(SchemaStatement statement) implements Plan {
             case CreateKeyspace create -> KeyspaceChanges.getWarnings(create.properties(), metadata);
             case AlterKeyspace alter -> KeyspaceChanges.getWarnings(alter.properties(), metadata);
 
-            default -> List.of();
+            default -> IneffectiveOptions.listWarnings(statement);
         };
     }
 

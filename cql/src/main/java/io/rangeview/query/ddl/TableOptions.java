@@ -7,6 +7,7 @@ import io.rangeview.query.parse.Property;
 import io.rangeview.query.term.Literals;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.DurationValue;
+import io.rangeview.schema.EncryptionOptions;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -26,6 +27,9 @@ public final class TableOptions {
     public static final String LARGE_CELLS = "large_cells";
 
     static final long DEFAULT_MAX_STALENESS_MILLIS = Schema.DEFAULT_MAX_STALENESS_MILLIS;
+
+    /** Schema dumps have these. They name internals of Cassandra, so they are not recorded. */
+    static final List<String> DISCARDED_OPTIONS = List.of("extensions", "id");
 
     private static final int MAX_TTL_SECONDS = 630_720_000;
     private static final int MAX_BUCKET_COUNT = 64;
@@ -71,9 +75,10 @@ public final class TableOptions {
         return view.referencesLargeCells() ? REFERENCE : COPY;
     }
 
-    /** Omits the stream's id, and a {@code cdc = true} that an earlier release has stored without starting a stream. */
+    /** Omits the ids of the stream and of a restore, and a {@code cdc = true} that an earlier release has stored without starting a stream. */
     static Map<String, String> getVisibleOptions(Table table) {
         Map<String, String> options = new TreeMap<>(table.options());
+        options.remove(EncryptionOptions.DROPPING_JOB_OPTION);
         if (options.remove(ChangeStreams.ID_OPTION) == null) {
             options.remove(CDC, "true");
         }
@@ -138,9 +143,7 @@ public final class TableOptions {
                 }
                 yield table;
             }
-            // Schema dumps have these. They name internals of Cassandra, so they are not recorded.
-            case "extensions", "id" -> table;
-            default -> recordOption(table, property);
+            default -> DISCARDED_OPTIONS.contains(property.name()) ? table : recordOption(table, property);
         };
     }
 

@@ -9,6 +9,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.EncryptionOptions;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.RangeMigration;
 import java.time.Duration;
@@ -52,6 +53,12 @@ public final class ClusterHints {
                 hints.add(
                         "view " + view.getQualifiedName()
                                 + " refuses the reads that reach a row whose view key is too long; shorten or delete the rows that status names");
+            }
+        }
+        for (Table table : metadata.schema().listNamedTables()) {
+            for (String option : EncryptionOptions.listOptionNames(table)) {
+                hints.add(table.getQualifiedName() + " is not encrypted, although its option " + option
+                        + " asks for that; encrypt the data volumes, and alter it to " + option + " = {}");
             }
         }
         BackupStatus backup = BackupStatus.fromMetadata(metadata, now.toEpochMilli());

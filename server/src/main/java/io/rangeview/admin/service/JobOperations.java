@@ -1,13 +1,12 @@
 package io.rangeview.admin.service;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import io.rangeview.admin.AdminException;
 import io.rangeview.admin.JobRequest;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.backup.DroppedEncryption;
 import io.rangeview.backup.HiddenKeyspace;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
@@ -19,11 +18,15 @@ import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, describes and controls jobs. Every method blocks. */
@@ -122,11 +125,22 @@ final class JobOperations {
                 specification.isFullRepair(metadata.identity().rangeCount()),
                 backup == null ? null : backup.location(),
                 backup == null ? null : backup.backupName(),
-                HiddenKeyspace.describeRename(job, metadata.schema()),
+                job.getKind() == JobKind.RESTORE ? describeDifferences(job, metadata.schema()) : null,
                 backup == null || backup.restoreTimeMicros() == 0
                         ? null
-                        : Instant.EPOCH.plus(backup.restoreTimeMicros(), ChronoUnit.MICROS).toString(),
+                        : Instant.EPOCH
+                                .plus(backup.restoreTimeMicros(), ChronoUnit.MICROS)
+                                .toString(),
                 JobNodes.listNodes(metadata, job, statuses));
+    }
+
+    private static @Nullable String describeDifferences(Job restore, Schema schema) {
+        return Stream.of(
+                        HiddenKeyspace.describeRename(restore, schema),
+                        DroppedEncryption.describeTables(restore.id(), schema))
+                .filter(Objects::nonNull)
+                .reduce((first, second) -> first + ". " + second)
+                .orElse(null);
     }
 
     private static @Nullable String getViewName(ClusterMetadata metadata, JobSpecification specification) {

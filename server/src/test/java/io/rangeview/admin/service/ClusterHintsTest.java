@@ -3,9 +3,11 @@ package io.rangeview.admin.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.node.NodeStatus;
+import io.rangeview.schema.Schema;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ClusterHintsTest {
@@ -46,6 +48,16 @@ class ClusterHintsTest {
                         "on node 127.0.0.2, memory is 2048m, but the container or machine has only 1024m,"
                                 + " so the kernel may kill the node",
                         "on node 127.0.0.2, the certificate is valid only until 2030-01-14T00:00:00Z");
+    }
+
+    @Test
+    void namesTableWhoseOptionAsksForEncryption() {
+        Schema schema = node.getMetadata().schema();
+        node.metadataOverride = node.getMetadata()
+                .withSchema(schema.withTables(List.of(
+                        schema.tables().getFirst().withOptions(Map.of("compression", "{'class': 'Encryptor'}")))));
+
+        assertThat(listHints()).singleElement().asString().startsWith("ks.shipments is not encrypted");
     }
 
     private List<String> listHints() {
