@@ -89,11 +89,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 
-    /** Sends the events that the client registered for, or closes if its role is dropped. Thread-safe. */
+    /** Sends the events that the client registered for, or closes if its role can no longer log in. Thread-safe. */
     void handleClusterChange(List<Event> events) {
         channel.eventLoop().execute(() -> {
-            if (session.isRoleDropped()) {
-                closeChannel("its role was dropped");
+            if (session.isLoginRevoked()) {
+                closeChannel("its role was dropped or has lost LOGIN");
                 return;
             }
             for (Event event : events) {

@@ -141,12 +141,12 @@ final class ClientSession {
         return registeredEventTypes.contains(eventType);
     }
 
-    /** Returns whether the role that logged in no longer exists. */
-    boolean isRoleDropped() {
+    /** Returns whether the role that logged in no longer exists, or has lost {@code LOGIN}. */
+    boolean isLoginRevoked() {
         String roleName = client.roleName();
         return roleName != null
                 && !client.isSuperuser()
-                && server.database().getRoles().findRole(roleName, client.roleId()) == null;
+                && server.database().getRoles().findLoggedInRole(roleName, client.roleId()) == null;
     }
 
     /** Records the header of a request, before its body arrives. */
@@ -447,7 +447,7 @@ final class ClientSession {
         }
         if (outcome instanceof Authenticator.Outcome.Unavailable(String cause)) {
             abortLogin(streamId, ErrorResponses.createOverloaded(cause));
-        } else if (outcome instanceof Authenticator.Outcome.Refused || isRoleDropped()) {
+        } else if (outcome instanceof Authenticator.Outcome.Refused || isLoginRevoked()) {
             refuseLogin(streamId, "the user name or the password is incorrect");
         } else {
             finishHandshake();

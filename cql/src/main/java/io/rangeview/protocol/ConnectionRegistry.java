@@ -19,7 +19,7 @@ final class ConnectionRegistry {
         connections.remove(connection);
     }
 
-    /** Passes {@code events} to every connection, and makes each check that its role still exists. */
+    /** Passes {@code events} to every connection, and makes each check that its role can still log in. */
     void publishClusterChange(List<Event> events) {
         for (ClientConnection connection : connections) {
             connection.handleClusterChange(events);

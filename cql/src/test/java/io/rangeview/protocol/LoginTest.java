@@ -17,6 +17,7 @@ import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Authenticate;
+import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.rangeview.cluster.role.Grant;
@@ -144,6 +145,23 @@ class LoginTest {
         }
         try (RawClient client = connectUntilLogin()) {
             assertError(client.exchangeMessage(createLogin("|dispatcher|secret")), ErrorCode.AUTH_ERROR, "incorrect");
+        }
+    }
+
+    @Test
+    void disconnectsARoleThatLosesLoginButNotOneWithANewPassword() throws IOException {
+        startCluster(null);
+        try (RawClient client = connectUntilLogin()) {
+            assertThat(client.exchangeMessage(createLogin("|dispatcher|secret")))
+                    .isInstanceOf(AuthSuccess.class);
+
+            cluster.setRoles(
+                    List.of(DISPATCHER.withOptions(PasswordHash.create("new", new Random(2)), null, null, null)));
+            assertThat(client.exchangeMessage(new Query("SELECT * FROM shop.items WHERE id = 1")))
+                    .isInstanceOf(Rows.class);
+
+            cluster.setRoles(List.of(DISPATCHER.withOptions(null, false, null, null)));
+            client.assertClosedByServer();
         }
     }
 

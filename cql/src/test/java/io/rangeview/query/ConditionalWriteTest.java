@@ -95,7 +95,7 @@ class ConditionalWriteTest {
 
     @Test
     void requiresReadPermissionBecauseResultShowsValues() {
-        fixture.executeQuery("CREATE ROLE clerk WITH PASSWORD = 'x'");
+        fixture.executeQuery("CREATE ROLE clerk WITH PASSWORD = 'x' AND LOGIN = true");
         fixture.executeQuery("GRANT MODIFY ON KEYSPACE library TO clerk");
         fixture.client = new ClientState("library", 1, "clerk");
 

@@ -10,6 +10,7 @@ import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Schema;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,15 +45,16 @@ record RoleTransitions(MetadataDraft draft) {
     }
 
     CommandResult alterRole(AlterRole command) {
-        return changeRole(
-                command.name(),
-                role -> replaceRole(
-                        role,
-                        role.withOptions(
-                                command.passwordHash(),
-                                command.canLogin(),
-                                command.isSuperuser(),
-                                command.hasLowPriority())));
+        return changeRole(command.name(), role -> {
+            Role newRole = role.withOptions(
+                    command.passwordHash(), command.canLogin(), command.isSuperuser(), command.hasLowPriority());
+            // A new id also ends the logins on a node that learns of this change only after its reversal.
+            boolean endsLogins = newRole.isLoginDisabled()
+                    && !role.isLoginDisabled()
+                    && draft.features.activeVersion() >= FeatureVersions.DATA_PATH;
+            return replaceRole(
+                    role, endsLogins ? newRole.withId(draft.getMetadata().version()) : newRole);
+        });
     }
 
     CommandResult dropRole(String name) {

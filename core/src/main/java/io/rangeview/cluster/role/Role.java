@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passwordHash null if it has no password
  * @param isLoginDisabled negated, because the stored roles of release 0.1.0 lack it and can log in
- * @param id the metadata version that created the role, so it differs from that of each earlier role of the same name; 0
+ * @param id the metadata version that created the role, or from feature version 8 on last disabled its login, so no earlier login has it; 0
  *     before it is stored, and for roles of releases up to 0.2.0
  * @param hasLowPriority whether its requests give way to those of other roles
  */

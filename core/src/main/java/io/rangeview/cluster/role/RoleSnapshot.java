@@ -30,6 +30,12 @@ public record RoleSnapshot(List<Role> roles, long remainingLeaseNanos) {
         return null;
     }
 
+    /** Returns the role of a connection that has logged in with {@code name} and {@code id}, or null if that login has ended. */
+    public @Nullable Role findLoggedInRole(String name, long id) {
+        Role role = findRole(name, id);
+        return role == null || role.isLoginDisabled() ? null : role;
+    }
+
     /** Returns null if the role was dropped, even if a later one has its name. */
     public @Nullable Role findRole(String name, long id) {
         Role role = findRole(name);

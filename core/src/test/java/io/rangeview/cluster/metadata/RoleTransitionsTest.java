@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
+import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataCommand.CreateRole;
 import io.rangeview.cluster.MetadataCommand.DropRole;
 import io.rangeview.cluster.MetadataCommand.GrantPermission;
 import io.rangeview.cluster.MetadataCommand.RevokePermissions;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
+import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
@@ -54,6 +57,21 @@ class RoleTransitionsTest {
         revokePermissions("freight", Permission.READ, Permission.WRITE);
 
         assertThat(cluster.getMetadata().findRole("app").grants()).containsExactly(SCHEMA_GRANT);
+    }
+
+    @Test
+    void disabledLoginStaysEndedAfterItsReversal() {
+        var cluster = new MetadataFixture("abc", 4, ReplicaLayout.THREE_REPLICAS, FeatureVersions.DATA_PATH);
+        cluster.submit(new MetadataCommand.CreateRole(new Role("porter", null, List.of(), false)));
+        var login = new RoleRequirement(
+                "porter", cluster.getMetadata().findRole("porter").id(), null);
+
+        cluster.submit(new MetadataCommand.AlterRole("porter", null, true, null, true));
+        assertThat(login.isMetBy(cluster.getMetadata().findRole("porter"))).isTrue();
+
+        cluster.submit(new MetadataCommand.AlterRole("porter", null, false, null, null));
+        cluster.submit(new MetadataCommand.AlterRole("porter", null, true, null, null));
+        assertThat(login.isMetBy(cluster.getMetadata().findRole("porter"))).isFalse();
     }
 
     @Test

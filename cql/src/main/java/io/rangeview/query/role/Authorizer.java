@@ -127,9 +127,10 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
             throw new QueryException(QueryException.Kind.UNAUTHORIZED, "the client has not logged in");
         }
         RoleSnapshot roles = database.getRoles();
-        Role role = roles.findRole(roleName, client.roleId());
+        Role role = roles.findLoggedInRole(roleName, client.roleId());
         if (role == null) {
-            throw new QueryException(QueryException.Kind.UNAUTHORIZED, "role " + roleName + " no longer exists");
+            throw new QueryException(
+                    QueryException.Kind.UNAUTHORIZED, "role " + roleName + " no longer exists, or has lost LOGIN");
         }
         if (!roles.isConfirmed()) {
             throw new QueryException.UnconfirmedRoles();
