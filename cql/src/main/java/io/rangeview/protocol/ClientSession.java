@@ -390,7 +390,8 @@ final class ClientSession {
                             + " or absent, got " + algorithm));
             return;
         }
-        driver = Driver.parseName(options.getOrDefault("DRIVER_NAME", ""));
+        DriverRelease release = DriverRelease.fromStartupOptions(options);
+        driver = release.getDriver();
         int version = format.getEncoder().getVersion();
         // The Python driver closes a connection if a read ends within a segment header.
         if (version == ProtocolConstants.Version.V5
@@ -402,22 +403,21 @@ final class ClientSession {
                             "Invalid or unsupported protocol version (5); the Python driver gets it only if it sets protocol_version"));
             return;
         }
-        responses.writeMessage(streamId, startUp(options));
+        responses.writeMessage(streamId, startUp(options, release));
         format.finishNegotiation(compression);
     }
 
-    private Message startUp(Map<String, String> options) {
+    private Message startUp(Map<String, String> options, DriverRelease release) {
         isShell = CqlServer.SHELL_APPLICATION_NAME.equals(options.get("APPLICATION_NAME"));
         String clientId = options.get("CLIENT_ID");
         if (clientId != null) {
             client = createClient(clientId, client.address());
         }
         requests.setDriver(driver, clientId != null);
-        String driverVersion = options.getOrDefault("DRIVER_VERSION", "");
-        if (driver.reusesUnansweredStreamIds(driverVersion)) {
+        if (release.reusesUnansweredStreamIds()) {
             lateResponseGuard.enableChecks();
         }
-        client = client.withDriverTraits(driver.getTraits(driverVersion));
+        client = client.withDriverTraits(driver.getTraits(release.version()));
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;
             return new Authenticate(Authenticator.CLASS_NAME);

@@ -2,7 +2,6 @@ package io.rangeview.protocol;
 
 import io.rangeview.query.api.DriverTraits;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /** The drivers whose retries and default timestamps are known. */
 enum Driver {
@@ -14,8 +13,6 @@ enum Driver {
     /** Takes a new timestamp for each attempt, and has only blocking calls. Its older releases send no name. */
     GOCQL,
     OTHER;
-
-    private static final Pattern PYTHON_VERSION_FROM_3_26 = Pattern.compile("3\\.(2[6-9]|[3-9]\\d)|[4-9]\\.");
 
     /** Returns the driver that sends {@code driverName} as its {@code DRIVER_NAME}. */
     static Driver parseName(String driverName) {
@@ -35,11 +32,6 @@ enum Driver {
     DriverTraits getTraits(String version) {
         boolean readsPageMetadata = this == JAVA ? version.startsWith("4.") : isSupported();
         return new DriverTraits(isSupported(), this == NODE || this == PYTHON, this == NODE, readsPageMetadata);
-    }
-
-    /** Returns whether this {@code DRIVER_VERSION} gives the stream id of a request that timed out to another one. */
-    boolean reusesUnansweredStreamIds(String version) {
-        return this == PYTHON && !PYTHON_VERSION_FROM_3_26.matcher(version).lookingAt();
     }
 
     /** Returns whether its default timestamps increase even if its clock steps back. */

@@ -1,9 +1,11 @@
 package io.rangeview.protocol;
 
-import com.datastax.oss.protocol.internal.response.result.Void;
+import com.datastax.oss.protocol.internal.ProtocolConstants.StatusChangeType;
+import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.rangeview.protocol.codec.FrameHeader;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -12,9 +14,6 @@ import java.util.function.BooleanSupplier;
  * connection's event loop.
  */
 final class LinkProbe {
-    /** The driver's pool never assigns this id, and the driver discards a response without a request. */
-    private static final int UNUSED_STREAM_ID = Short.MAX_VALUE;
-
     enum State {
         /** The client's kernel has acknowledged all bytes, and no request is incomplete. */
         CONFIRMED,
@@ -57,7 +56,9 @@ final class LinkProbe {
         if (info.unacked() > 0 || info.backoff() > 0) {
             return Result.PENDING;
         }
-        responses.writeMessage(UNUSED_STREAM_ID, Void.INSTANCE);
+        // An event has no stream id that a driver could reuse. This one states only what the driver already knows.
+        responses.writeMessage(
+                FrameHeader.EVENT_STREAM_ID, new StatusChangeEvent(StatusChangeType.UP, socket.localAddress()));
         return Result.CONFIRMED;
     }
 }
