@@ -393,6 +393,13 @@ final class ClientSession {
         DriverRelease release = DriverRelease.fromStartupOptions(options);
         driver = release.getDriver();
         int version = format.getEncoder().getVersion();
+        if (version == ProtocolConstants.Version.V5 && release.startsWithUnusableVersion5()) {
+            responses.writeMessage(
+                    streamId,
+                    ErrorResponses.createProtocolError(
+                            "Invalid or unsupported protocol version (5); scylla-driver 3.29.4 to 3.29.12 loses responses with it, so use version 4"));
+            return;
+        }
         // The Python driver closes a connection if a read ends within a segment header.
         if (version == ProtocolConstants.Version.V5
                 && server.versionProbes().tryConsumeProbe(client.address())

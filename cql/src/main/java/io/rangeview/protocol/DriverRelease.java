@@ -22,6 +22,11 @@ record DriverRelease(String name, String version) {
         return getDriver() == Driver.PYTHON && (isScyllaFork() ? isBefore(3, 24, 6) : isBefore(3, 26));
     }
 
+    /** Returns whether it starts with protocol version 5, and yet drops the bytes of an incomplete segment header. */
+    boolean startsWithUnusableVersion5() {
+        return getDriver() == Driver.PYTHON && isScyllaFork() && !isBefore(3, 29, 4) && isBefore(3, 29, 13);
+    }
+
     private boolean isScyllaFork() {
         return name.toLowerCase(Locale.ROOT).startsWith("scylla");
     }

@@ -166,6 +166,29 @@ class ProtocolVersion5Test {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "3.29.3, false",
+        "3.29.4, true",
+        "3.29.10, true",
+        "3.29.12.post1, true",
+        "3.29.13, false",
+        "3.30.0, false"
+    })
+    void refusesTheScyllaPythonDriversThatStartWithItAndDropSplitHeaders(String version, boolean isRefused)
+            throws IOException {
+        try (RawClient client = new RawClient(cluster.getAddress(1))) {
+            client.sendBytes(ByteBufUtil.getBytes(encodeFrame(
+                    5, new Startup(Map.of("DRIVER_NAME", "ScyllaDB Python Driver", "DRIVER_VERSION", version)))));
+
+            if (isRefused) {
+                assertError(client.readFrame().message, ErrorCode.PROTOCOL_ERROR, "unsupported protocol version");
+            } else {
+                assertThat(client.readFrame().message).isInstanceOf(Ready.class);
+            }
+        }
+    }
+
     private RawClient connectClient() throws IOException {
         RawClient client = new RawClient(cluster.getAddress(1));
         client.sendBytes(ByteBufUtil.getBytes(encodeFrame(5, new Startup())));
