@@ -127,13 +127,15 @@ Five nodes on four cores had 12,000 rows in 20 partitions, and about 450 moves a
 
 With buckets, references and TTLs, none of 260 scans of 600 rows in pages of 100 was wrong or refused, about half of them beside 3,000 abandoned scans. Scans also ended after a node's pause or crash.
 
+A scan of a view whose clustering key can change too, and one with `DISTINCT`, at first kept no cut: one update between two pages gave 39 of 40 rows, without a warning.
+The concern was that it could not resume within a busy partition once the cut had expired. It does not have to, because that page has the warning anyway. Later pages use the snapshots of their partition, and the warning again where those would refuse.
+
 **Cost.** A later page of a scan can be as old as `max_staleness`, also at `SERIAL`, and opens a cut of its own once the previous one is 1 s old. `export` reads the whole base table however few rows the view has,
 and needs a majority of each base range. `--scan-view` reads the view as before.
 
 **Open.**
 
 - A scan that outlasts its cut while rows cross has only the four choices [above](#across-pages).
-- If the view's clustering key can change too, a scan keeps no cut. At the cut's expiry it would have to resume within a partition from a snapshot of 8 s ago, and be refused if a row had crossed there. That was not tried.
 - A role with `SELECT` on the view alone gets the former `export`, with a warning.
 
 ## Tests
@@ -156,5 +158,4 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 - A read of one partition, or of a view whose partition key is part of the base key, is unchanged. Each row of a live frame has one or two more bytes.
 - Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes.
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
-- If the view's clustering key can change too, the first of several pages of a scan is read twice, because its later pages do not continue in the cut.
 - Such reads go to few nodes, not to the replica that caches each partition.

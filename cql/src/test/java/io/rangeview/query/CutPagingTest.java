@@ -48,6 +48,10 @@ final class CutPagingTest {
                 SCAN + " WHERE arrival >= 0 ALLOW FILTERING",
                 SCAN + " PER PARTITION LIMIT 7",
                 SCAN + " GROUP BY depot, id",
+                "SELECT id FROM by_arrival",
+                "SELECT id FROM by_arrival WHERE token(depot) > -9223372036854775807",
+                "SELECT id FROM by_arrival WHERE arrival >= 0 ALLOW FILTERING",
+                "SELECT id FROM by_arrival PER PARTITION LIMIT 7",
                 "SELECT id FROM by_arrival WHERE depot IN (1, 2)",
                 "SELECT id FROM by_arrival WHERE depot IN (1, 2) AND arrival IN (0, 1)"
             })
@@ -304,7 +308,6 @@ final class CutPagingTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[ids of a scan with a mutable clustering key]")
     void scanOfAViewWithAMutableClusteringKeyReturnsEachRowOnce() {
         query = "SELECT id FROM by_arrival";
         readPage(4);
@@ -313,6 +316,32 @@ final class CutPagingTest {
         readPage(100);
 
         assertThat(ids).as("ids of a scan with a mutable clustering key").containsExactlyInAnyOrderElementsOf(ALL_IDS);
+    }
+
+    @Test
+    void scanOfDistinctPartitionsKeepsItsCut() {
+        query = "SELECT DISTINCT depot FROM by_depot";
+        readPage(1);
+        IntStream.rangeClosed(5, 8).forEach(id -> moveRow(id, 1));
+        readPage(100);
+
+        assertThat(ids).containsExactly(1, 2);
+    }
+
+    @Test
+    void scanOfAViewWithAMutableClusteringKeyWarnsAndNeverStartsAgainAfterItsCut() {
+        query = "SELECT id FROM by_arrival";
+        readPage(1);
+        for (int arrival = 2; pagingState != null && arrival < 100; arrival++) {
+            fixture.executeQuery(
+                    "UPDATE loads SET arrival = %d WHERE id = %s".formatted(arrival < 5 ? arrival : -1, ids.getLast()));
+            expireCut(false);
+            readPage(1);
+        }
+
+        assertThat(pagingState).isNull();
+        assertThat(ids).containsAll(ALL_IDS);
+        assertThat(warnings).isNotEmpty().allMatch(warning -> warning.contains("missing or repeated"));
     }
 
     @ParameterizedTest(name = "the row moves before the second page: {0}")

@@ -74,15 +74,26 @@ final class MovingRowPagingTest {
 
     @ParameterizedTest
     @FieldSource("QUERIES")
-    void requiresARestartIfRowsHaveCrossedAndTheSnapshotHasExpired(String query) {
+    void requiresARestartOrWarnsAScanIfRowsHaveCrossedAndTheSnapshotHasExpired(String query) {
         readPage(query);
         readPage(query);
         setEtas(id -> id % (ROW_COUNT - 1) == 0 ? ROW_COUNT - 1 - id : id);
         expireSnapshots();
 
-        QueryFixture.assertRefused(
-                () -> readPage(query), QueryException.Kind.INVALID, "start again from the first page");
+        if (isScan(query)) {
+            assertThat(fixture.selectPage(query, PAGE_SIZE, pagingState).warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("missing or repeated");
+        } else {
+            QueryFixture.assertRefused(
+                    () -> readPage(query), QueryException.Kind.INVALID, "start again from the first page");
+        }
         assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    private static boolean isScan(String query) {
+        return !query.contains("WHERE depot");
     }
 
     /** This database has no move history, like replicas that have restarted. */
@@ -157,7 +168,10 @@ final class MovingRowPagingTest {
         readPage(query);
 
         assertThat(fixture.database.reads.getFirst().retention())
-                .isEqualTo(query.contains("depot IN") ? SnapshotRetention.CUT : SnapshotRetention.PAGE_START);
+                .isEqualTo(
+                        query.contains("depot IN") || isScan(query)
+                                ? SnapshotRetention.CUT
+                                : SnapshotRetention.PAGE_START);
     }
 
     @Test

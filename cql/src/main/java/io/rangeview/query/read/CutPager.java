@@ -42,7 +42,11 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
         if (cuts.attempt().verifiesEarlierRows()) {
             return replaceUnusableCut(previousCut, cursor)
                     .exceptionallyCompose(failure -> cuts.isTokenScan() && isCutUnusable(failure)
-                            ? scanCurrentRows(previousCut)
+                            ? scanCurrentRows(cuts.attempt().execution(), scanner)
+                                    .thenApply(page -> {
+                                        previousCut.close();
+                                        return page;
+                                    })
                             : CompletableFuture.failedFuture(failure));
         }
         if (!isRefreshDue(cursor.cut())) {
@@ -76,13 +80,12 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     }
 
     /** The page has no cursor, so the later ones use no cut either. */
-    private CompletableFuture<ScannedPage> scanCurrentRows(ViewCut previousCut) {
-        return scanner.apply(new PageSnapshots(cuts.attempt().execution().database()))
-                .thenApply(page -> {
-                    previousCut.close();
-                    page.rows().addWarnings(List.of(LOST_CUT_WARNING));
-                    return page;
-                });
+    static CompletableFuture<ScannedPage> scanCurrentRows(
+            Execution execution, Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
+        return scanner.apply(new PageSnapshots(execution.database())).thenApply(page -> {
+            page.rows().addWarnings(List.of(LOST_CUT_WARNING));
+            return page;
+        });
     }
 
     private boolean isRefreshDue(RetainedCut cut) {

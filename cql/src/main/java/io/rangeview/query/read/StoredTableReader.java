@@ -1,5 +1,6 @@
 package io.rangeview.query.read;
 
+import io.rangeview.request.RequestException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
@@ -124,9 +125,8 @@ record StoredTableReader(CompiledSelect select) {
                 snapshots -> scanner.scanPage(snapshots, null);
         CutScanner cutScanner = new CutScanner(select, attempt, ranges);
         boolean usesCut = state == null && cutScanner.isRequired();
-        // A scan that outlasts its cut could not change to a MovingRowPager within a busy partition.
-        boolean pagesInCut =
-                !(cutScanner.isTokenScan() && select.hasMutableClustering) && !select.isDistinct && !isReversed;
+        // The pages of an IN hash all their keys, which DISTINCT would skip.
+        boolean pagesInCut = cutScanner.isTokenScan() || (!select.isDistinct && !isReversed);
         if (usesCut && pagesInCut && isPaged) {
             scannedPage =
                     new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner).readFirstPage();
@@ -140,6 +140,13 @@ record StoredTableReader(CompiledSelect select) {
             MovingRowPager pager =
                     new MovingRowPager(select, attempt, ranges, state, pageRowLimit < remainingRowCount, rangeScanner);
             scannedPage = usesCut ? readFirstPage(() -> cutScanner.scanCut(rangeScanner), pager) : pager.readPage();
+            if (cutScanner.isTokenScan() && cutScanner.isRequired()) {
+                // This scan has outlasted its cut, and is never told to start again.
+                scannedPage = scannedPage.exceptionallyCompose(
+                        failure -> attempt.verifiesEarlierRows() && Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
+                                ? CutPager.scanCurrentRows(execution, rangeScanner)
+                                : CompletableFuture.failedFuture(failure));
+            }
         } else if (usesCut) {
             scannedPage = cutScanner.scanCut(rangeScanner);
         } else if (select.restrictions.usesIndex() && !ranges.isEmpty()) {
