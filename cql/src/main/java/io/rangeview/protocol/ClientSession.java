@@ -424,7 +424,8 @@ final class ClientSession {
         if (release.reusesUnansweredStreamIds()) {
             lateResponseGuard.enableChecks();
         }
-        client = client.withDriverTraits(driver.getTraits(release.version()));
+        client = client.withDriverTraits(
+                driver.getTraits(release.version(), server.options().requestTimeout()));
         if (server.options().isLoginRequired()) {
             state = State.AWAITING_LOGIN;
             return new Authenticate(Authenticator.CLASS_NAME);

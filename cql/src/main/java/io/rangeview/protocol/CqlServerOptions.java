@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import io.netty.handler.ssl.SslContext;
+import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.log.SlowRequestLog;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLeaderRoutingEnabled whether drivers learn only of each range's preferred leader. That saves two of three requests a hop.
  *     It is off by default, because a driver then cannot avoid a slow node. Enable it where CPU time limits the write rate.
  *     See journal/design/token-advertising.md
+ * @param requestTimeout within which a page is answered, unless its driver waits longer
  */
 public record CqlServerOptions(
         InetSocketAddress bindAddress,
@@ -29,7 +31,8 @@ public record CqlServerOptions(
         CqlLimits limits,
         List<VirtualTable> extraTables,
         Duration slowRequestThreshold,
-        boolean isLeaderRoutingEnabled) {
+        boolean isLeaderRoutingEnabled,
+        Duration requestTimeout) {
 
     /** Returns options without TLS or login, with the default limits for this JVM's heap. */
     public static CqlServerOptions createDefault(InetSocketAddress bindAddress) {
@@ -42,7 +45,8 @@ public record CqlServerOptions(
                 limits,
                 List.of(),
                 Duration.ofMillis(SlowRequestLog.DEFAULT_THRESHOLD_MILLIS),
-                false);
+                false,
+                DriverTraits.UNKNOWN.pageTimeout());
     }
 
     public CqlServerOptions withSslContext(@Nullable SslContext newSslContext) {
@@ -54,7 +58,8 @@ public record CqlServerOptions(
                 limits,
                 extraTables,
                 slowRequestThreshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withLoginRequired(boolean isRequired) {
@@ -66,7 +71,8 @@ public record CqlServerOptions(
                 limits,
                 extraTables,
                 slowRequestThreshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withSuperuser(Superuser newSuperuser) {
@@ -78,7 +84,8 @@ public record CqlServerOptions(
                 limits,
                 extraTables,
                 slowRequestThreshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withLimits(CqlLimits newLimits) {
@@ -90,7 +97,8 @@ public record CqlServerOptions(
                 newLimits,
                 extraTables,
                 slowRequestThreshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withSlowRequestThreshold(Duration threshold) {
@@ -102,7 +110,8 @@ public record CqlServerOptions(
                 limits,
                 extraTables,
                 threshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withLeaderRouting(boolean isEnabled) {
@@ -114,7 +123,8 @@ public record CqlServerOptions(
                 limits,
                 extraTables,
                 slowRequestThreshold,
-                isEnabled);
+                isEnabled,
+                requestTimeout);
     }
 
     public CqlServerOptions withExtraTables(List<VirtualTable> tables) {
@@ -126,6 +136,20 @@ public record CqlServerOptions(
                 limits,
                 tables,
                 slowRequestThreshold,
-                isLeaderRoutingEnabled);
+                isLeaderRoutingEnabled,
+                requestTimeout);
+    }
+
+    public CqlServerOptions withRequestTimeout(Duration timeout) {
+        return new CqlServerOptions(
+                bindAddress,
+                sslContext,
+                isLoginRequired,
+                superuser,
+                limits,
+                extraTables,
+                slowRequestThreshold,
+                isLeaderRoutingEnabled,
+                timeout);
     }
 }

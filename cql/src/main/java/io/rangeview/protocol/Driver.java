@@ -1,6 +1,7 @@
 package io.rangeview.protocol;
 
 import io.rangeview.query.api.DriverTraits;
+import java.time.Duration;
 import java.util.Locale;
 
 /** The drivers whose retries and default timestamps are known. */
@@ -13,6 +14,9 @@ enum Driver {
     /** Takes a new timestamp for each attempt, and has only blocking calls. Its older releases send no name. */
     GOCQL,
     OTHER;
+
+    /** Half of its default read timeout. Its {@code result.rows} has only the first page, and many programs read no other. */
+    private static final Duration NODE_PAGE_TIMEOUT = Duration.ofSeconds(6);
 
     /** Returns the driver that sends {@code driverName} as its {@code DRIVER_NAME}. */
     static Driver parseName(String driverName) {
@@ -29,9 +33,14 @@ enum Driver {
         return name.contains("python driver") ? PYTHON : OTHER;
     }
 
-    DriverTraits getTraits(String version) {
+    DriverTraits getTraits(String version, Duration requestTimeout) {
         boolean readsPageMetadata = this == JAVA ? version.startsWith("4.") : isSupported();
-        return new DriverTraits(isSupported(), this == NODE || this == PYTHON, this == NODE, readsPageMetadata);
+        return new DriverTraits(
+                isSupported(),
+                this == NODE || this == PYTHON,
+                this == NODE,
+                readsPageMetadata,
+                this == NODE ? NODE_PAGE_TIMEOUT : requestTimeout);
     }
 
     /** Returns whether its default timestamps increase even if its clock steps back. */

@@ -5,17 +5,19 @@ import static io.rangeview.query.QueryFixture.decodeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.query.api.ColumnSpecification;
+import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryException.Kind;
-import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,11 +146,40 @@ class SelectClauseTest {
         assertThat(acceptedCount).isPositive();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1800, 1400, true", "1800, 2400, false", "6000, 4900, true", "6000, 8000, false"})
+    void fillsAFilteredOrGroupedPageThatCanFinishWithinItsTimeout(int timeoutMillis, int scanMillis, boolean isFull) {
+        insertPartition(4, 100);
+        fixture.client = fixture.client.withDriverTraits(
+                new DriverTraits(true, false, false, true, Duration.ofMillis(timeoutMillis)));
+        for (String select : List.of(
+                "SELECT v FROM t WHERE p = 4 AND v IN (0, 99) ALLOW FILTERING",
+                "SELECT c, count(*) FROM t WHERE p = 4 GROUP BY p, c")) {
+            AtomicInteger readCount = new AtomicInteger();
+            fixture.database.failureRule = _ -> {
+                readCount.incrementAndGet();
+                return null;
+            };
+            fixture.selectPage(select, 1000, null);
+            fixture.database.failureRule = _ -> {
+                fixture.monotonicNanos += TimeUnit.MILLISECONDS.toNanos(scanMillis) / readCount.get();
+                return null;
+            };
+            long startNanos = fixture.monotonicNanos;
+
+            QueryResult.Rows page = fixture.selectPage(select, 1000, null);
+
+            assertThat(page.pagingState() == null).as(select).isEqualTo(isFull);
+            assertThat(Duration.ofNanos(fixture.monotonicNanos - startNanos))
+                    .isLessThan(Duration.ofMillis(timeoutMillis));
+        }
+    }
+
     @Test
     void endsASlowPageEarlyButNeverWithoutARow() {
         insertPartition(4, 100);
         fixture.database.failureRule = _ -> {
-            fixture.monotonicNanos += TimeUnit.MILLISECONDS.toNanos(QueryLimits.PAGE_TIME_MILLIS);
+            fixture.monotonicNanos += DriverTraits.UNKNOWN.pageTimeout().toNanos();
             return null;
         };
         String select = "SELECT v FROM t WHERE p = 4 AND v IN (10, 50) ALLOW FILTERING";

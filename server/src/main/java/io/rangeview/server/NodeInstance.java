@@ -491,6 +491,7 @@ final class NodeInstance {
                 .withMaxSockets(DescriptorBudget.readFromProcess().getMaxCqlSockets());
         CqlServerOptions options = CqlServerOptions.createDefault(address)
                 .withLimits(limits)
+                .withRequestTimeout(configuration.requestTimeout())
                 .withLeaderRouting(configuration.isLeaderRoutingEnabled())
                 .withSlowRequestThreshold(configuration.slowRequestThreshold())
                 .withExtraTables(List.of(

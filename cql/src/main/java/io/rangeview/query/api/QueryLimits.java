@@ -39,9 +39,6 @@ public final class QueryLimits {
     /** A larger result is refused. */
     public static final int MAX_RESULT_BYTES = 64 << 20;
 
-    /** A page that filters, groups or skips rows ends after this time, as soon as it has a row. */
-    public static final long PAGE_TIME_MILLIS = 500;
-
     /** A statement that takes many reads starts none after this time. */
     public static final long SCAN_TIMEOUT_MILLIS = 60_000;
 

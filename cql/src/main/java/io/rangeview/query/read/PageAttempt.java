@@ -73,6 +73,16 @@ record PageAttempt(
         return retainsAllSnapshots() || unretainedEndKeys.stream().anyMatch(keys::contains);
     }
 
+    /**
+     * Returns the monotonic time from which a page that has a row starts no further read. It leaves a sixth of the timeout for the last read and the response.
+     *
+     * @param rereadsKeys whether the page afterwards reads its keys again, for their digest
+     */
+    long computeDueNanos(boolean rereadsKeys) {
+        long availableNanos = execution.client().driverTraits().pageTimeout().toNanos() / 6 * 5;
+        return deadlineNanos - TIMEOUT_NANOS + (rereadsKeys ? availableNanos / 2 : availableNanos);
+    }
+
     void checkDeadline() {
         if (execution.clock().getMonotonicNanos() - deadlineNanos > 0) {
             throw new QueryException(

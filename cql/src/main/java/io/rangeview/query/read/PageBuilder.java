@@ -11,7 +11,6 @@ import io.rangeview.query.term.ChunkedOutput;
 import io.rangeview.request.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageBuilder implements RowOutput {
     private static final int MAX_WARNING_COUNT = 8;
-    private static final long PAGE_TIME_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.PAGE_TIME_MILLIS);
 
     private final CompiledSelect select;
     private final Execution execution;
-    private final long startNanos;
     private final long rowLimit;
     private final boolean isPaged;
     private final ResultMemory.Reservation reservation;
@@ -37,6 +34,8 @@ final class PageBuilder implements RowOutput {
     private @Nullable ChunkedOutput writer;
     private int rowCount;
     private long byteCount;
+    private long dueNanos;
+    private boolean hasDueTime;
 
     /** With {@code isPaged}, the page may end before it has {@code rowLimit} rows. */
     PageBuilder(CompiledSelect select, Execution execution, long rowLimit, boolean isPaged) {
@@ -51,7 +50,6 @@ final class PageBuilder implements RowOutput {
             ResultMemory.Reservation reservation) {
         this.select = select;
         this.execution = execution;
-        this.startNanos = execution.clock().getMonotonicNanos();
         this.rowLimit = rowLimit;
         this.isPaged = isPaged;
         this.reservation = reservation;
@@ -107,7 +105,13 @@ final class PageBuilder implements RowOutput {
 
     @Override
     public boolean isDue() {
-        return isPaged && rowCount > 0 && execution.clock().getMonotonicNanos() - startNanos >= PAGE_TIME_NANOS;
+        return hasDueTime && rowCount > 0 && execution.clock().getMonotonicNanos() - dueNanos >= 0;
+    }
+
+    /** Lets a paged result end from the monotonic time {@code nanos} on. */
+    void setDueNanos(long nanos) {
+        dueNanos = nanos;
+        hasDueTime = isPaged;
     }
 
     /** Counts memory that is held for this page. */

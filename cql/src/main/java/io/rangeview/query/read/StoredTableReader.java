@@ -1,12 +1,12 @@
 package io.rangeview.query.read;
 
-import io.rangeview.request.RequestException;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
+import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import java.util.List;
 import java.util.Objects;
@@ -105,8 +105,11 @@ record StoredTableReader(CompiledSelect select) {
         ScanPosition start = state == null ? null : state.getPosition(ranges, isReversed);
         PartitionProgress progress = state == null ? PartitionProgress.NONE : state.partition();
 
+        CutScanner cutScanner = new CutScanner(select, attempt, ranges);
+        boolean rereadsKeys = !cutScanner.isTokenScan() && (select.hasMutableClustering || cutScanner.isRequired());
         IndexedPageReader.PageScanner scanner = (snapshots, batch) -> {
             PageBuilder rows = new PageBuilder(select, execution, pageRowLimit, isPaged);
+            rows.setDueNanos(attempt.computeDueNanos(rereadsKeys));
             RowScan scan = new RowScan(new RangeScanner.Source(select, attempt, snapshots), progress, rows);
             return scan.scanRanges(ranges, start, batch)
                     .whenComplete((_, failure) -> {
@@ -123,7 +126,6 @@ record StoredTableReader(CompiledSelect select) {
         CompletableFuture<ScannedPage> scannedPage;
         Function<PageSnapshots, CompletableFuture<ScannedPage>> rangeScanner =
                 snapshots -> scanner.scanPage(snapshots, null);
-        CutScanner cutScanner = new CutScanner(select, attempt, ranges);
         boolean usesCut = state == null && cutScanner.isRequired();
         // The pages of an IN hash all their keys, which DISTINCT would skip.
         boolean pagesInCut = cutScanner.isTokenScan() || (!select.isDistinct && !isReversed);
@@ -142,8 +144,8 @@ record StoredTableReader(CompiledSelect select) {
             scannedPage = usesCut ? readFirstPage(() -> cutScanner.scanCut(rangeScanner), pager) : pager.readPage();
             if (cutScanner.isTokenScan() && cutScanner.isRequired()) {
                 // This scan has outlasted its cut, and is never told to start again.
-                scannedPage = scannedPage.exceptionallyCompose(
-                        failure -> attempt.verifiesEarlierRows() && Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
+                scannedPage = scannedPage.exceptionallyCompose(failure ->
+                        attempt.verifiesEarlierRows() && Failures.hasKind(failure, RequestException.Kind.EXPIRED_PAGE)
                                 ? CutPager.scanCurrentRows(execution, rangeScanner)
                                 : CompletableFuture.failedFuture(failure));
             }
