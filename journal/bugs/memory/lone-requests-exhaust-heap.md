@@ -18,6 +18,9 @@ do not ask either. They count in the sum. The rule is therefore no hard bound.
 beside an update of 10,000 rows and two writers of 1.1 MB values. That reader also made all other results of 4 to 10 MB `Overloaded`. The refusal is the lesser bug, so it is back.
 Without that reader, the four clients and those two writers stopped the node in one of two runs.
 
+**The lone result, again.** It now gets its whole account, which is 54 MiB with `512m`, while the overdraft rule allows that. A larger one is `Invalid`, with that limit, as are such keys and aggregates.
+While it is unsent, no other result counts as alone, and the next one gets under 10 MiB.
+
 **What was live.** On a machine with little free CPU time, those six clients stopped no `512m` node in four runs. With a second JSON client, a slow reader of 35 MB and a view, 208 of 216 MiB were in use
 after a full collection. Heap dumps of such loads showed two things that no account counted:
 
@@ -33,11 +36,11 @@ from 151-156 to 127-144 MiB. The runs had different amounts of CPU time.
 outlasted it, and that node exited in 1 of 3 runs.
 
 **Still open.** An entry does not wait for running reads or for unsent results. A snapshot that opens while an oversized buffer is copied keeps that buffer until the following one is retired.
-An entry of 80 MiB, an unpaged result and an unsent one of 36 MiB each, and the write buffers of both stores add up to about the whole heap.
+An entry of 80 MiB, unpaged and unsent results of about 60 MiB, and the write buffers of both stores add up to about the whole heap.
 
 **Rejected, without a measurement.** One overdraft for the whole node: a request that holds it for its result would wait for its own next read. Letting apply wait for reads: it blocks a worker.
 
-**Tests.** `LoneRequestMemoryTest`, with two expected failures; `LargeCollectionReadTest`; `BufferedStoreTest.snapshotPinsObsoleteMemoryOnceAnOversizedWriteHasReturned`.
+**Tests.** `LoneRequestMemoryTest`, with one expected failure; `LargeCollectionReadTest`; `BufferedStoreTest.snapshotPinsObsoleteMemoryOnceAnOversizedWriteHasReturned`.
 The four clients ran for a minute, with 38 to 49 successes each on a busy machine.
 
 **Cost.** Beside continuous large entries, a small node's reads of rows of over about 4 MB wait, and get `Overloaded` at their deadline. They also wait while another large row is decoded.

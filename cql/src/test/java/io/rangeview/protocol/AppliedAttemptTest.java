@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.request.Batch;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.rangeview.query.AppliedStatements;
 import io.rangeview.query.api.ClientState;
+import io.rangeview.query.api.DriverTraits;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
@@ -161,7 +162,8 @@ final class AppliedAttemptTest {
                     channel.eventLoop(),
                     AppliedAttemptTest.this::getNowNanos);
             tracker.setDriver(driver, false);
-            client = AppliedStatements.createClient(writerId).withDriverTraits(driver.getTraits(""));
+            client = AppliedStatements.createClient(writerId)
+                    .withDriverTraits(driver.getTraits("", DriverTraits.UNKNOWN.pageTimeout()));
         }
 
         /** Returns whether the write is acknowledged. */

@@ -28,11 +28,27 @@ final class LoneRequestMemoryTest {
 
     /** {@code Overloaded} asks for a retry, which can never succeed. */
     @Test
-    @ExpectedFailure(message = "[failure of the lone read]")
     void unpagedResultWithinTheLimitIsNotOverloadedOnAnIdleNode() {
         assertThat(catchThrowable(this::readLargeResult))
                 .as("failure of the lone read")
                 .isNull();
+    }
+
+    @Test
+    void unpagedResultThatNoIdleNodeOfThisSizeHoldsIsInvalid() {
+        assertThatThrownBy(() -> readResult(60))
+                .hasMessageContaining("the limit of this node's memory setting")
+                .isInstanceOfSatisfying(
+                        QueryException.class,
+                        refusal -> assertThat(refusal.getKind()).isEqualTo(QueryException.Kind.INVALID));
+        assertThat(memory.sumUsedBytes(MemoryUse.LARGE_RESULTS)).isZero();
+    }
+
+    @Test
+    void unpagedResultIsRefusedBesideAnUnsentOne() {
+        memory.getAccount(MemoryUse.UNSENT_RESULTS).addBytes(53 * MEBIBYTE);
+
+        assertThatThrownBy(() -> readResult(22)).hasMessageContaining("no memory left");
     }
 
     @Test
@@ -106,8 +122,12 @@ final class LoneRequestMemoryTest {
     }
 
     private void readLargeResult() {
+        readResult(45);
+    }
+
+    private void readResult(int mebibyteCount) {
         QueryFixture fixture = new QueryFixture("CREATE TABLE scans (id int PRIMARY KEY, image blob)");
-        for (int id = 0; id < 45; id++) {
+        for (int id = 0; id < mebibyteCount; id++) {
             fixture.executeQuery(
                     "INSERT INTO scans (id, image) VALUES (?, ?)",
                     QueryFixture.bindValues(Values.encodeInt(id), new byte[MEBIBYTE]));

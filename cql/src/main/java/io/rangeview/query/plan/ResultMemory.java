@@ -3,6 +3,7 @@ package io.rangeview.query.plan;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
+import io.rangeview.query.api.QueryException;
 import io.rangeview.request.PendingResultMemory;
 import org.jspecify.annotations.Nullable;
 
@@ -173,9 +174,23 @@ public final class ResultMemory {
             return exceedsLargeLimit(false) || exceedsMediumLimit(false);
         }
 
-        /** As {@link #isExhausted}, for a result that cannot end early. Medium pages alone do not cause its refusal. */
+        /** As {@link #isExhausted}, for a result that cannot end early. Medium pages alone do not cause its refusal, and a lone one gets the whole account. */
         public boolean exceedsUnpagedLimit() {
-            return exceedsLargeLimit(false) || exceedsMediumLimit(true);
+            return exceedsMediumLimit(true) || (exceedsLargeLimit(false) && !mayUseWholeAccount());
+        }
+
+        private boolean mayUseWholeAccount() {
+            return largeResults.getUsedBytes() <= countLargeBytes()
+                    && !hasUnsentResults()
+                    && memory.allowsOverdraft(0, countDecodedBytes());
+        }
+
+        /** Throws {@code Invalid} if its request needs more than an idle node has, because a retry cannot succeed. */
+        public void checkNodeLimit(String content) {
+            if (hasUnadmittedBytes() && countLargeBytes() > largeResults.getMaxBytes()) {
+                throw QueryException.createInvalid(content + " would take over " + largeResults.getMaxBytes()
+                        + " bytes, the limit of this node's memory setting; use paging, a smaller page or a LIMIT");
+            }
         }
 
         /** Returns whether state that cannot shrink must be refused. Pages stop growing well before, so they alone cause no refusal. */
@@ -188,9 +203,12 @@ public final class ResultMemory {
         }
 
         private boolean exceedsLargeLimit(boolean isHard) {
-            return getLargeBytes() > 0
-                    && exceedsAdmittedBytes()
+            return hasUnadmittedBytes()
                     && largeResults.getUsedBytes() > computeLimit(largeResults, countLargeBytes(), isHard);
+        }
+
+        private boolean hasUnadmittedBytes() {
+            return getLargeBytes() > 0 && exceedsAdmittedBytes();
         }
 
         private boolean exceedsMediumLimit(boolean isHard) {

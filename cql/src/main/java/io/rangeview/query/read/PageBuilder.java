@@ -119,7 +119,11 @@ final class PageBuilder implements RowOutput {
         byteCount += addedByteCount;
         reservation.addBytes(addedByteCount);
         checkResultSize(byteCount);
-        if (!isPaged && reservation.exceedsUnpagedLimit()) {
+        if (isPaged) {
+            return;
+        }
+        reservation.checkNodeLimit("the result");
+        if (reservation.exceedsUnpagedLimit()) {
             throw new QueryException(
                     QueryException.Kind.OVERLOADED,
                     "the node has no memory left for a large result that cannot be paged");

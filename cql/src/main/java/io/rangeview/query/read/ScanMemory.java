@@ -67,7 +67,11 @@ final class ScanMemory {
 
     private void checkLimit() {
         if (reservation.exceedsHardLimit()) {
-            releaseBytes();
+            try {
+                reservation.checkNodeLimit("the keys, filters and aggregated values of the read");
+            } finally {
+                releaseBytes();
+            }
             throw new QueryException(
                     QueryException.Kind.OVERLOADED,
                     "the node has no memory left for the large keys, filters or aggregated values of a read");
