@@ -1,6 +1,6 @@
 # `export` of a view misreads two rare filters
 
-**Found by** an independent model tester (export). The first case is fixed. The second is open; no fix was attempted.
+**Found by** an independent model tester (export).
 
 **How it showed.** Both exports exited with 0. Release 0.4.0 and `--scan-view` give the view's rows.
 
@@ -12,6 +12,11 @@
 **Cause.** `export` derives these views from their base table, and [tests the filters itself](selective-view-export-timeout.md). `BaseScanFilter.bindFilter` turned each relation without operands into `IN ()`.
 And a view compares the bytes in each restriction of a fully named partition key, while `BaseScanFilter` sends only the first to the server, and compares the second numerically.
 
-**Fix.** Only a relation whose operands an empty table has left unevaluated becomes `IN ()`.
+**Fix.** The client no longer reads the filters. It selects `view_ttl('name')` from the base table, which evaluates the view's stored `ColumnFilter`s and gives null for a row that the view lacks. That deleted `BaseScanFilter`.
+A selector keeps each request to one page of base rows, which a restriction would not.
 
-**Tests.** `BusyViewExportIT.baseTableScanAppliesAnEmptyNotIn`. `baseTableScanAppliesTwoRestrictionsOfADecimalKey` is expected to fail.
+**Rejected.** A selector that the replicas evaluate with `ViewFunction` would also share the code for expiries, but needs a new feature version, and so the old filter until then.
+
+**Cost.** A view that names its base partitions now takes a scan of the whole table too. An export fails if its view is swapped meanwhile.
+
+**Tests.** `BusyViewExportIT.baseTableScanAppliesAnEmptyNotIn`. `baseTableScanAppliesTwoRestrictionsOfADecimalKey`, and `ViewFilterTest.selectsSameRowsInViewAndBaseTable`.

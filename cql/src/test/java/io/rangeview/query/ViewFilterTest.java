@@ -51,6 +51,12 @@ class ViewFilterTest {
         assertThat(selectIds("filtered")).hasToString(expectedIds);
         assertThat(selectIds("stops WHERE " + storedFilter + " ALLOW FILTERING"))
                 .hasToString(expectedIds);
+        assertThat(fixture.selectRows("SELECT id, view_ttl('filtered') FROM stops").stream()
+                        .filter(row -> row.getLast() != null)
+                        .map(List::getFirst)
+                        .sorted()
+                        .toList())
+                .hasToString(expectedIds);
     }
 
     @ParameterizedTest

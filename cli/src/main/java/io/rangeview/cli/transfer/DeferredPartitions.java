@@ -12,6 +12,7 @@ import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
+import io.rangeview.query.ddl.OptionText;
 import io.rangeview.schema.Tokens;
 import java.util.List;
 import java.util.Set;
@@ -27,21 +28,20 @@ final class DeferredPartitions {
     /** Null for all partitions. */
     private final @Nullable Set<Long> tokens;
 
-    private final List<TableColumn> primaryKey;
     private final List<ValueNormalizer> partitionKeyNormalizers;
-    private final BaseScanFilter filter;
-    private final List<TableColumn> filteredColumns;
+    private final TableLayout view;
+    private final CqlIdentifier viewName;
 
-    /** The expiries of the base row and of the values that the view filters, or empty if the export ignores that of the row. */
-    private final List<TableColumn> expiryColumns;
+    /** Whether the export keeps or checks the expiry of each row. */
+    private final boolean selectsRowExpiry;
 
     private final String query;
 
     DeferredPartitions(
             CqlSession session, TableLayout view, List<TableColumn> selectedColumns, @Nullable List<Long> tokens) {
         this.tokens = tokens == null ? null : Set.copyOf(tokens);
-        this.primaryKey = view.getPrimaryKey();
-        this.partitionKeyNormalizers = view.listColumns(ColumnKind.PARTITION_KEY).stream()
+        List<TableColumn> partitionKey = view.listColumns(ColumnKind.PARTITION_KEY);
+        this.partitionKeyNormalizers = partitionKey.stream()
                 .map(column -> new ValueNormalizer(column.type()))
                 .toList();
 
@@ -50,27 +50,22 @@ final class DeferredPartitions {
                 session,
                 definition.getKeyspace().asInternal(),
                 definition.getBaseTable().asInternal());
-        this.filter = new BaseScanFilter(
-                session, baseTable, definition.getWhereClause().orElse(""));
-        String source = " FROM " + baseTable.name() + " WHERE " + baseTable.formatTokenRestriction()
-                + filter.formatRestrictions() + " ALLOW FILTERING";
+        this.view = view;
+        this.viewName = definition.getName();
+        this.selectsRowExpiry = selectedColumns.contains(TimeColumns.ROW_EXPIRY);
+        // The server ends no page before its first match, so a selective restriction would exceed the request timeout.
+        this.query = "SELECT "
+                + RowSelection.formatSelectors(Stream.concat(selectedColumns.stream(), partitionKey.stream())
+                        .toList())
+                + ", view_ttl(" + OptionText.quoteText(viewName.asInternal()) + ") FROM " + baseTable.name() + " WHERE "
+                + baseTable.formatTokenRestriction();
+    }
 
-        this.filteredColumns = filter.listFilteredValueColumns();
-        this.expiryColumns = selectedColumns.contains(TimeColumns.ROW_EXPIRY)
-                ? Stream.concat(
-                                Stream.of(TimeColumns.ROW_EXPIRY),
-                                filteredColumns.stream().map(TimeColumns::createExpiryColumn))
-                        .toList()
-                : List.of();
-        List<TableColumn> filterOnlyColumns = filter.listRequiredColumns().stream()
-                .filter(column -> !selectedColumns.contains(column))
-                .filter(column ->
-                        primaryKey.stream().noneMatch(key -> key.name().equals(column.name())))
-                .toList();
-        List<TableColumn> columns = Stream.of(selectedColumns, filterOnlyColumns, expiryColumns, primaryKey)
-                .flatMap(List::stream)
-                .toList();
-        this.query = "SELECT " + RowSelection.formatSelectors(columns) + source;
+    /** The query has the view's name, so its rows are those of another view after a swap. */
+    void checkViewName(CqlSession session) {
+        if (!findDefinition(session.refreshSchema(), view).getName().equals(viewName)) {
+            throw new TransferException(view.name() + " was renamed or swapped during the export");
+        }
     }
 
     /** Returns whether an update can move a row of {@code view} to another partition. */
@@ -99,51 +94,36 @@ final class DeferredPartitions {
         return query;
     }
 
-    /** {@code row} is a result of {@link #getQuery}. One that has only static values lacks a key value. */
+    /** {@code row} is a result of {@link #getQuery}, which ends with the view's partition key and {@code view_ttl}. */
     boolean containsRow(Row row) {
-        int keyIndex = row.size() - primaryKey.size();
-        if (IntStream.range(keyIndex, row.size()).anyMatch(row::isNull) || !filter.matchesRow(row)) {
+        int keyIndex = row.size() - 1 - partitionKeyNormalizers.size();
+        if (row.isNull(row.size() - 1)) {
             return false;
         }
         if (tokens == null) {
             return true;
         }
-        List<byte[]> partitionKey = IntStream.range(0, partitionKeyNormalizers.size())
+        List<byte[]> keyValues = IntStream.range(0, partitionKeyNormalizers.size())
                 .mapToObj(index -> partitionKeyNormalizers
                         .get(index)
                         .normalizeValue(requireNonNull(row.getBytesUnsafe(keyIndex + index))))
                 .map(ByteUtils::getArray)
                 .toList();
-        return tokens.contains(Tokens.computeToken(Tokens.serializePartitionKey(partitionKey)));
+        return tokens.contains(Tokens.computeToken(Tokens.serializePartitionKey(keyValues)));
     }
 
     /** As {@link RowSelection#convertRow}, but a view row also expires with each value that the view filters. */
     List<byte @Nullable []> convertRow(Row row, List<TableColumn> columns, long nowSeconds) {
         List<byte @Nullable []> values = RowSelection.convertRow(row, columns, nowSeconds);
-        int startIndex = row.size() - primaryKey.size() - expiryColumns.size();
-        long minTtlSeconds = Long.MAX_VALUE;
-        for (int offset = 0; offset < expiryColumns.size(); offset++) {
-            int index = startIndex + offset;
-            if (!ExportCheck.hasTtl(row, index)) {
-                continue;
-            }
-            long[] cellTtls =
-                    TimeColumns.decodeTimes(RowSelection.copyBytes(row.getBytesUnsafe(index)), row.getType(index));
-            long ttlSeconds = offset == 0
-                    ? cellTtls[0]
-                    : filter.computeTtlSeconds(row, filteredColumns.get(offset - 1), cellTtls);
-            if (ttlSeconds == 0) {
-                continue;
-            }
+        long ttlSeconds = row.getInt(row.size() - 1);
+        if (selectsRowExpiry && ttlSeconds != 0) {
             if (!columns.contains(TimeColumns.ROW_EXPIRY)) {
-                throw new TransferException("a view row expires with "
-                        + row.getColumnDefinitions().get(index).getName()
-                        + ", which the file would lose; export the base table, or pass --drop-ttl");
+                throw new TransferException("a view row expires with a value that the view filters,"
+                        + " which the file would lose; export the base table, or pass --drop-ttl");
             }
-            minTtlSeconds = Math.min(minTtlSeconds, ttlSeconds);
             values.set(
                     columns.indexOf(TimeColumns.ROW_EXPIRY),
-                    TimeColumns.encodeExpiries(new long[] {minTtlSeconds}, TimeColumns.ROW_EXPIRY.type(), nowSeconds));
+                    TimeColumns.encodeExpiries(new long[] {ttlSeconds}, TimeColumns.ROW_EXPIRY.type(), nowSeconds));
         }
         return values;
     }

@@ -164,6 +164,9 @@ public final class Exporter {
                 .toList();
         try {
             copyPages(scan, position, output, writers, new ExecutorCompletionService<>(workers), concurrency);
+            if (scan.partitions() != null) {
+                scan.partitions().checkViewName(session.session());
+            }
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof TransferException refusal) {
                 output.startAnew();

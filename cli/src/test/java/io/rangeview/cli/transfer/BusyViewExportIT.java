@@ -14,7 +14,6 @@ import io.rangeview.cli.command.TablePart;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.request.RequestException;
-import io.rangeview.testing.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
@@ -121,7 +120,6 @@ class BusyViewExportIT {
     }
 
     @Test
-    @ExpectedFailure(message = "[lines from the base table]")
     void baseTableScanAppliesTwoRestrictionsOfADecimalKey(@TempDir Path directory) throws Exception {
         assertBaseTableScanReturnsViewRows("weight IN (1.0, 2) AND weight IN (1.00, 2)", directory);
     }

@@ -25,6 +25,7 @@ record CallCompiler(TermCompiler compiler, Expression.FunctionCall call) {
             case "maxwritetime" -> compileCellAttribute(Kind.MAX_WRITE_TIME, subject);
             case "ttl" -> compileCellAttribute(Kind.TTL, subject);
             case "rowttl" -> compileRowAttribute(Kind.ROW_TTL, subject);
+            case "viewttl" -> compileViewTtl(subject);
             case "markerwritetime" -> compileRowAttribute(Kind.MARKER_WRITE_TIME, subject);
             case "markerttl" -> compileRowAttribute(Kind.MARKER_TTL, subject);
             case "tojson" -> JsonEncoder.compileToJson(compiler.compileOperand(getOnlyArgument(), getArgumentName(0)));
@@ -48,6 +49,13 @@ record CallCompiler(TermCompiler compiler, Expression.FunctionCall call) {
         checkArgumentCount(0);
         return compiler.compileRowValue(
                 compiler.getTable().partitionKey().getFirst().name(), kind, subject);
+    }
+
+    private Term compileViewTtl(String subject) {
+        if (getOnlyArgument() instanceof Expression.Literal name && name.kind() == Expression.LiteralKind.STRING) {
+            return ViewTtl.compileCall(compiler, name.text(), subject);
+        }
+        throw createInvalid(call.name() + " takes the name of a materialized view, as a string literal");
     }
 
     private Term compileCellAttribute(Kind kind, String subject) {

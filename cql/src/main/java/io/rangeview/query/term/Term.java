@@ -18,7 +18,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled expression. It is immutable, and each value that it yields is valid and normalized for its type. */
-public sealed interface Term {
+public sealed interface Term
+        permits Term.Constant,
+                Term.Variable,
+                Term.RowValue,
+                Term.NullDefault,
+                Term.VarintConversion,
+                Term.Compound,
+                Term.ElementTtls,
+                Term.Call,
+                ViewTtl {
     CqlType type();
 
     /** Returns the value, null, or {@link QueryOptions#UNSET} for a variable that is not set. */

@@ -69,6 +69,10 @@ public final class TermCompiler {
         return new TermCompiler(schema, newTable, variables, new HashSet<>(), null);
     }
 
+    Schema getSchema() {
+        return schema;
+    }
+
     public Table getTable() {
         return table;
     }
