@@ -20,8 +20,11 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the keys and values of the records of one layout. A value has the fields that {@code rangeview changes} prints. */
+/** Builds the keys and values of the records of one layout. A value has the fields that {@code rangeview changes} prints, and the generation. */
 final class RecordConverter {
+    /** The name of a field of each value, and of a header, because a tombstone has no value. */
+    static final String GENERATION = "generation";
+
     private static final String ZERO_LENGTH_FIELD = "rangeview_zero_length";
 
     private final ChangeLayout layout;
@@ -48,6 +51,7 @@ final class RecordConverter {
                 .field(
                         "omitted",
                         SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build())
+                .field(GENERATION, Schema.OPTIONAL_INT64_SCHEMA)
                 .build();
     }
 
@@ -126,7 +130,8 @@ final class RecordConverter {
                         change.hasNewRow()
                                 ? convertRow(change, rowSchema, change.getRowColumns(), ChangeColumn::getNewIndex)
                                 : null)
-                .put("omitted", omittedNames.isEmpty() ? null : List.copyOf(omittedNames));
+                .put("omitted", omittedNames.isEmpty() ? null : List.copyOf(omittedNames))
+                .put(GENERATION, change.getGeneration());
     }
 
     /** Returns the value of a {@link StartRecord}. It has a key and both rows, whose columns are null. */
@@ -136,7 +141,8 @@ final class RecordConverter {
                 .put("time", Date.from(Instant.EPOCH))
                 .put("key", new Struct(keySchema))
                 .put("old", new Struct(rowSchema))
-                .put("new", new Struct(rowSchema));
+                .put("new", new Struct(rowSchema))
+                .put(GENERATION, 0L);
     }
 
     private Schema createRowSchema(String name, List<ChangeColumn> columns) {

@@ -35,6 +35,7 @@ final class SourceConfiguration extends AbstractConfig {
     private static final String USER_NAME = "rangeview.username";
     private static final String PASSWORD = "rangeview.password";
     private static final String TRUSTED_CERTIFICATE = "rangeview.trusted.certificate";
+    private static final String TOMBSTONES = "tombstones.on.delete";
     private static final String TOPIC_PREFIX = "topic.prefix";
     private static final int DEFAULT_PORT = 9042;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -79,6 +80,12 @@ final class SourceConfiguration extends AbstractConfig {
                         Importance.MEDIUM,
                         "A table's topic is this and KEYSPACE.TABLE.")
                 .define(
+                        TOMBSTONES,
+                        ConfigDef.Type.BOOLEAN,
+                        true,
+                        Importance.MEDIUM,
+                        "Whether a record without a value follows each delete and expiry, so that compaction removes the key.")
+                .define(
                         USER_NAME,
                         ConfigDef.Type.STRING,
                         "",
@@ -103,6 +110,10 @@ final class SourceConfiguration extends AbstractConfig {
 
     boolean startsAtEarliest() {
         return getString(START).equals("earliest");
+    }
+
+    boolean sendsTombstones() {
+        return getBoolean(TOMBSTONES);
     }
 
     boolean hasTransformations() {

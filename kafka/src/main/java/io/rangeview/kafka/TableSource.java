@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
@@ -25,11 +27,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A restart would resolve {@code latest} to a later position, and the worker commits an offset only with a record. So a table without an offset
  * that starts there first sends a {@link StartRecord}, and delivers nothing until its offset is committed.
+ *
+ * <p>The offset of a delete is still the position before it, and lists its range as one whose next change lacks only its tombstone. So a restart
+ * between the two records sends the tombstone, and does not repeat the delete if a transformation has dropped the tombstone.
  */
 final class TableSource {
     private static final String POSITION_KEY = "position";
     private static final String RANGE_KEY = "range";
     private static final String CURSOR_KEY = "cursor";
+    private static final String PENDING_TOMBSTONES_KEY = "pending_tombstones";
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final Logger LOGGER = LoggerFactory.getLogger(TableSource.class);
 
@@ -39,6 +45,10 @@ final class TableSource {
     private final Map<String, String> sourcePartition;
     private final String tableName;
     private final String topic;
+
+    /** The ranges whose next change is a delete or expiry that has been sent, without its tombstone. */
+    private final Set<String> pendingTombstoneRanges = new TreeSet<>();
+
     private KeyLayout keyLayout = new KeyLayout();
     private @Nullable StartRecord startRecord;
     private boolean isStartRecordPolled;
@@ -135,6 +145,9 @@ final class TableSource {
                         tableName,
                         topic);
             }
+            if (storedOffset.get(PENDING_TOMBSTONES_KEY) instanceof String ranges) {
+                pendingTombstoneRanges.addAll(List.of(ranges.split(",", -1)));
+            }
             startConsumer(parseOffset(storedOffset));
         }
         return storedOffset != null;
@@ -161,6 +174,7 @@ final class TableSource {
             throws InterruptedException {
         List<Change> changes = consumer.pollChanges(timeout);
         RecordConverter converter = null;
+        Map<String, String> previousOffset = Map.of(POSITION_KEY, positionText);
         for (int index = 0; index < changes.size(); index++) {
             Change change = changes.get(index);
             if (converter == null || !converter.getLayout().equals(change.getLayout())) {
@@ -181,14 +195,41 @@ final class TableSource {
                         change.getCursor());
             }
             Struct key = converter.convertRecordKey(change, keyLayout);
-            records.add(new SourceRecord(
-                    sourcePartition,
-                    keyLayout.createOffset(offset),
-                    topic,
-                    key == null ? converter.getKeySchema() : key.schema(),
-                    key,
-                    converter.getValueSchema(),
-                    converter.convertValue(change)));
+            Schema keySchema = key == null ? converter.getKeySchema() : key.schema();
+            String range = String.valueOf(change.getRangeIndex());
+            boolean hasTombstone = configuration.sendsTombstones() && change.hasOldRow() && !change.hasNewRow();
+            if (!pendingTombstoneRanges.remove(range)) {
+                if (hasTombstone) {
+                    pendingTombstoneRanges.add(range);
+                }
+                records.add(createRecord(
+                        change,
+                        hasTombstone ? previousOffset : offset,
+                        keySchema,
+                        key,
+                        converter.convertValue(change)));
+                pendingTombstoneRanges.remove(range);
+            }
+            if (hasTombstone) {
+                records.add(createRecord(change, offset, keySchema, key, null));
+            }
+            previousOffset = offset;
         }
+    }
+
+    private SourceRecord createRecord(
+            Change change,
+            Map<String, String> position,
+            Schema keySchema,
+            @Nullable Struct key,
+            @Nullable Struct value) {
+        Map<String, String> offset = keyLayout.createOffset(position);
+        if (!pendingTombstoneRanges.isEmpty()) {
+            offset.put(PENDING_TOMBSTONES_KEY, String.join(",", pendingTombstoneRanges));
+        }
+        var record = new SourceRecord(
+                sourcePartition, offset, topic, keySchema, key, value == null ? null : value.schema(), value);
+        record.headers().addLong(RecordConverter.GENERATION, change.getGeneration());
+        return record;
     }
 }

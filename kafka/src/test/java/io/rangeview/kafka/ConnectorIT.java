@@ -2,9 +2,11 @@ package io.rangeview.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -21,6 +23,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,13 +76,93 @@ class ConnectorIT {
                 runRangeview("cluster", "start", "--directory", getClusterDirectory());
                 executeCql("INSERT INTO k.t (id) VALUES (1); DELETE FROM k.t WHERE id = 1;");
 
-                List<String> operations = readOperations(consumer, 23);
+                List<String> operations = readOperations(consumer, 24);
                 assertThat(operations.subList(0, 20)).containsOnly("update");
-                assertThat(operations.subList(20, 23)).containsExactly("truncate", "insert", "delete");
+                assertThat(operations.subList(20, 24)).containsExactly("truncate", "insert", "delete", "tombstone");
             }
         } finally {
             runRangeview("cluster", "stop", "--directory", getClusterDirectory());
         }
+    }
+
+    /** Starts a task at the offset of each record in turn, as a worker does that has crashed after committing it. */
+    @Test
+    void aTombstoneFollowsEachDeleteAndExpiryAfterARestartAtAnyOffset() throws Exception {
+        try {
+            startCluster();
+            executeCql("""
+                    CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE k.t (id int, stop int, PRIMARY KEY (id, stop)) WITH cdc = true;
+                    CREATE ROLE reader WITH PASSWORD = 'connector-password' AND LOGIN = true;
+                    GRANT SELECT ON KEYSPACE k TO reader;
+                    INSERT INTO k.t (id, stop) VALUES (0, 1);
+                    INSERT INTO k.t (id, stop) VALUES (0, 2);
+                    DELETE FROM k.t WHERE id = 0;
+                    TRUNCATE k.t;
+                    INSERT INTO k.t (id, stop) VALUES (0, 3) USING TTL 1;""");
+
+            List<SourceRecord> records = pollTask(Map.of(), null, 10);
+
+            List<String> texts =
+                    records.stream().map(ConnectorIT::describeRecord).toList();
+            assertThat(texts)
+                    .containsExactly(
+                            "insert 1",
+                            "insert 2",
+                            "delete 1",
+                            "tombstone 1",
+                            "delete 2",
+                            "tombstone 2",
+                            "truncate",
+                            "insert 3",
+                            "expire 3",
+                            "tombstone 3");
+            List<Long> generations = records.stream()
+                    .map(record ->
+                            (Long) record.headers().lastWithName("generation").value())
+                    .toList();
+            assertThat(generations.subList(0, 6)).containsOnly(generations.getFirst());
+            assertThat(generations.subList(6, 10))
+                    .containsOnly(generations.getLast())
+                    .allMatch(later -> later > generations.getFirst());
+            assertThat(((Struct) records.get(6).value()).getInt64("generation")).isEqualTo(generations.getLast());
+            for (int count = 1; count < records.size(); count++) {
+                assertThat(pollTask(Map.of(), records.get(count - 1).sourceOffset(), records.size() - count))
+                        .map(ConnectorIT::describeRecord)
+                        .isEqualTo(texts.subList(count, texts.size()));
+            }
+            assertThat(pollTask(
+                            Map.of("tombstones.on.delete", "false"),
+                            records.get(2).sourceOffset(),
+                            4))
+                    .map(ConnectorIT::describeRecord)
+                    .containsExactly("delete 2", "truncate", "insert 3", "expire 3");
+        } finally {
+            runRangeview("cluster", "stop", "--directory", getClusterDirectory());
+        }
+    }
+
+    private List<SourceRecord> pollTask(Map<String, String> furtherSettings, Map<String, ?> offset, int recordCount)
+            throws InterruptedException {
+        var offsetReader = (OffsetStorageReader) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {OffsetStorageReader.class},
+                (proxy, method, arguments) -> offset);
+        var configuration = new SourceConfiguration(createSettings(furtherSettings));
+        List<SourceRecord> records = new ArrayList<>();
+        try (CqlSession session = configuration.openSession()) {
+            var source = new TableSource(session, "k.t", configuration, offsetReader);
+            long startNanos = System.nanoTime();
+            while (records.size() < recordCount && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+                source.pollRecords(Duration.ofMillis(100), records);
+            }
+        }
+        return records;
+    }
+
+    private static String describeRecord(SourceRecord record) {
+        return (record.value() instanceof Struct value ? value.getString("operation") : "tombstone")
+                + (record.key() instanceof Struct key ? " " + key.get("stop") : "");
     }
 
     @Test
@@ -400,7 +485,7 @@ class ConnectorIT {
                 .collect(Collectors.joining());
     }
 
-    private void createConnector(KafkaProcesses kafka, Map<String, String> furtherSettings) throws Exception {
+    private Map<String, String> createSettings(Map<String, String> furtherSettings) {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "connector.class",
                 RangeviewSourceConnector.class.getName(),
@@ -415,7 +500,11 @@ class ConnectorIT {
                 "rangeview.trusted.certificate",
                 getClusterDirectory() + "/cluster/ca.crt"));
         settings.putAll(furtherSettings);
-        String configuration = json.writeValueAsString(settings);
+        return settings;
+    }
+
+    private void createConnector(KafkaProcesses kafka, Map<String, String> furtherSettings) throws Exception {
+        String configuration = json.writeValueAsString(createSettings(furtherSettings));
         HttpRequest request = HttpRequest.newBuilder(kafka.getWorkerUri().resolve("/connectors/changes/config"))
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(configuration))
@@ -469,7 +558,10 @@ class ConnectorIT {
     private List<String> readOperations(KafkaConsumer<String, String> consumer, int expectedCount) throws IOException {
         List<String> operations = new ArrayList<>();
         for (ConsumerRecord<String, String> record : readRecords(consumer, expectedCount)) {
-            operations.add(json.readTree(record.value()).get("operation").asText());
+            operations.add(
+                    record.value() == null
+                            ? "tombstone"
+                            : json.readTree(record.value()).get("operation").asText());
         }
         return operations;
     }

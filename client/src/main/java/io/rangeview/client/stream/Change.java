@@ -80,6 +80,11 @@ public final class Change {
         return row.get(ResultColumns.TIME, TypeCodecs.TIMESTAMP);
     }
 
+    /** Returns a number that rises with each truncation. That has the number of the changes after it, and has removed the rows of all lower ones. */
+    public long getGeneration() {
+        return row.getLong(ResultColumns.GENERATION);
+    }
+
     /** Returns the number that all changes of one logged batch of several partitions share, or null. */
     public @Nullable Long getBatchId() {
         return row.isNull(ResultColumns.BATCH_ID) ? null : row.getLong(ResultColumns.BATCH_ID);
