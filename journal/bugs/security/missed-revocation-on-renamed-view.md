@@ -13,3 +13,5 @@ On three processes, the role was then refused.
 
 **Open,** without an attempt. The stored roles name a view as the recovery did, without its id. So a revocation misses a view that was renamed after the recovery, if the reporting survivor knows it by a third name or has dropped it.
 `RecoveryHistoryTest.revocationIsAppliedToAViewThatWasRenamedSinceTheRecovery` is expected to fail.
+
+**Since feature version 8,** a recovery [suspends all roles](recovery-suspends-roles.md) instead, which ends this.

@@ -41,3 +41,5 @@ A node that has revoked access since a recovery now refuses one from another bra
 **Tests.** `OutdatedMetadataRecoveryTest.survivorThatHasStoredTheDropOfARoleDoesNotAdoptThatRoleAgain` and `secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst`. For the second fix, `recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored`, `recoveryBesideARunningSurvivorRestoresNoDroppedRole` and `survivorTakesNoDroppedRoleFromTheLeaseOfARecoveredNode` failed before. `MissedRevocationTest` has the rules of the merge.
 
 **Cost.** One more number in the metadata, and a copy of the roles for each recovery, in format version 3 of the file. A survivor with missed revocations exits up to 3 s later.
+
+**Since feature version 8,** a recovery [suspends all roles](recovery-suspends-roles.md) instead, which ends this.

@@ -14,3 +14,5 @@
 
 **Open,** without an attempt. It sends them once. If no peer stores them in those 3 s, it logs the roles' names and sets its data aside, and the roles keep their access.
 `OutdatedMetadataRecoveryTest.removedSurvivorRepeatsRevocationsThatAreLostForFiveSeconds` is expected to fail.
+
+**Since feature version 8,** a recovery [suspends all roles](recovery-suspends-roles.md) instead, which ends this.

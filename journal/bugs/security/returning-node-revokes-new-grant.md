@@ -10,3 +10,5 @@ That fix stays, because a dropped role that returns is worse than a denial of ac
 **Test.** `OutdatedMetadataRecoveryTest.returningSurvivorKeepsAGrantThatFollowsTheSecondRecovery` is expected to fail.
 
 **Untried:** omitting the revocations that the roles of the other recovery's point already have.
+
+**Since feature version 8,** a recovery [suspends all roles](recovery-suspends-roles.md) instead, which ends this.

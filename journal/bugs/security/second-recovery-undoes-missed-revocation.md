@@ -9,3 +9,5 @@ After `recover-metadata` on node 3, all three accepted it, in 2 of 2 runs. With 
 Node 3's recovery descends from node 1's epoch with an equal role version, so `RecoveryHistory.listMissedRevocations` finds nothing.
 
 **Test.** `OutdatedMetadataRecoveryTest.secondRecoveryOnALaterMemberKeepsACommittedMissedDrop` is expected to fail.
+
+**Since feature version 8,** a recovery [suspends all roles](recovery-suspends-roles.md) instead, which ends this.

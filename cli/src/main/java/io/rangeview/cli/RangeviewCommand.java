@@ -20,6 +20,7 @@ import io.rangeview.cli.local.CpuList;
 import io.rangeview.cli.operations.BackupCommand;
 import io.rangeview.cli.operations.CloneNodeCommand;
 import io.rangeview.cli.operations.ConfirmDisksCommand;
+import io.rangeview.cli.operations.ConfirmRolesCommand;
 import io.rangeview.cli.operations.DebugCommand;
 import io.rangeview.cli.operations.JobsCommand;
 import io.rangeview.cli.operations.MoveNodeCommand;
@@ -90,7 +91,11 @@ public final class RangeviewCommand {
                     RemoveNodeCommand.class,
                     MoveNodeCommand.class,
                     CloneNodeCommand.class),
-            new CommandGroup("Recover from a lost majority", ConfirmDisksCommand.class, RecoverRangeCommand.class),
+            new CommandGroup(
+                    "Recover from a lost majority",
+                    ConfirmDisksCommand.class,
+                    RecoverRangeCommand.class,
+                    ConfirmRolesCommand.class),
             new CommandGroup(
                     "Measure and test",
                     BenchCommand.class,

@@ -109,12 +109,13 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
      */
     List<Role> listRoles(Schema oldSchema, Schema restoredSchema) {
         return roles.stream()
-                .map(role -> role.withGrants(role.grants().stream()
-                        .filter(grant -> grant.hasResourceIn(schema))
-                        .map(HiddenKeyspace::renameGrant)
-                        .filter(grant -> grant.table() == null
-                                || (grant.hasResourceIn(restoredSchema) && !grant.hasResourceIn(oldSchema)))
-                        .toList()))
+                .map(role -> role.withSuspension(false)
+                        .withGrants(role.grants().stream()
+                                .filter(grant -> grant.hasResourceIn(schema))
+                                .map(HiddenKeyspace::renameGrant)
+                                .filter(grant -> grant.table() == null
+                                        || (grant.hasResourceIn(restoredSchema) && !grant.hasResourceIn(oldSchema)))
+                                .toList()))
                 .toList();
     }
 

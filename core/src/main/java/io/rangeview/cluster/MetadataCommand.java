@@ -36,6 +36,7 @@ public sealed interface MetadataCommand
                 MetadataCommand.CreateRole,
                 MetadataCommand.AlterRole,
                 MetadataCommand.DropRole,
+                MetadataCommand.ConfirmRoles,
                 MetadataCommand.GrantPermission,
                 MetadataCommand.RevokePermission,
                 MetadataCommand.RevokePermissions {
@@ -132,6 +133,9 @@ public sealed interface MetadataCommand
 
     /** Refused for the last role with {@link Grant#CLUSTER_ADMIN}. */
     record DropRole(String name) implements MetadataCommand {}
+
+    /** Ends the {@linkplain Role#isSuspended suspension} of all roles. Only nodes with feature version 8 have a suspended role, or may get this. */
+    record ConfirmRoles() implements MetadataCommand {}
 
     record GrantPermission(String roleName, Grant grant) implements MetadataCommand {}
 

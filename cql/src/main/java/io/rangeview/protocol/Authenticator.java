@@ -66,6 +66,9 @@ final class Authenticator implements AutoCloseable {
         if (!isSuperuser && !roles.isConfirmed()) {
             return new Outcome.Unavailable(RoleSnapshot.UNCONFIRMED_CAUSE);
         }
+        if (!isSuperuser && roles.isLoginSuspended(credentials.name())) {
+            return new Outcome.Unavailable(RoleSnapshot.SUSPENDED_CAUSE);
+        }
         Role role = isSuperuser ? null : roles.findRole(credentials.name());
         return verifier.verifyLogin(credentials, role, clientAddress)
                 ? new Outcome.Accepted(role)

@@ -166,6 +166,27 @@ class LoginTest {
     }
 
     @Test
+    void suspendedRoleGetsRetryableErrorsUntilItsConfirmation() throws IOException {
+        startCluster(null);
+        Query select = new Query("SELECT * FROM shop.items WHERE id = 1");
+        try (RawClient client = connectUntilLogin()) {
+            client.exchangeMessage(createLogin("|dispatcher|secret"));
+            cluster.setRoles(List.of(DISPATCHER.withSuspension(true)));
+
+            assertError(client.exchangeMessage(select), ErrorCode.UNAVAILABLE, "confirm-roles");
+            for (String token : List.of("|dispatcher|secret", "|dispatcher|lost-password", "|lost-role|secret")) {
+                try (RawClient newClient = connectUntilLogin()) {
+                    newClient.sendRequest(1, createLogin(token));
+                    newClient.assertClosedByServer();
+                }
+            }
+
+            cluster.setRoles(List.of(DISPATCHER));
+            assertThat(client.exchangeMessage(select)).isInstanceOf(Rows.class);
+        }
+    }
+
+    @Test
     void disconnectsARoleThatWasCreatedAgainBetweenTwoPublishedVersions() throws IOException {
         startCluster(null);
         try (RawClient client = connectUntilLogin()) {

@@ -141,6 +141,11 @@ public final class AdminClient {
         sendRequest("POST", "/v1/confirm-disks", Map.of(), MessageResponse.class);
     }
 
+    /** Gives the roles that a recovery of the metadata has suspended their access again. */
+    public MessageResponse confirmRoles() {
+        return sendRequest("POST", "/v1/confirm-roles", Map.of(), MessageResponse.class);
+    }
+
     /** May lose acknowledged writes: see {@link RangeOverrideRequest}. */
     public MessageResponse overrideRange(int range, String survivorAddress, boolean isForced) {
         RangeOverrideRequest request = new RangeOverrideRequest(survivorAddress, isForced);

@@ -3,6 +3,7 @@ package io.rangeview.cli.operations;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.local.StoppedNode;
+import io.rangeview.cluster.role.Role;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,6 +36,11 @@ final class RecoverMetadataCommand extends BaseCommand {
                 throw new CommandException("nothing was changed; add --accept-data-loss to proceed");
             }
             node.forceSingleMetadataVoter();
+            if (node.readMetadata().roles().stream().anyMatch(Role::isSuspended)) {
+                getOutput()
+                        .println(
+                                "The stored roles have no access until admin has checked LIST ROLES, and run confirm-roles.");
+            }
         }
         getOutput().println("Start all survivors, then run recover-range, and remove-node for each lost node.");
         return ExitCode.OK;

@@ -3,6 +3,7 @@ package io.rangeview.cluster.metadata;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.FeatureState;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.RangePlacement;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * The operator's override for a metadata group that lost its majority for good. It runs on the metadata file of one
  * stopped survivor, which should be the one with the highest version. Changes that this survivor had not stored are
  * lost. When it starts, it is the only voter in a new epoch, and the other nodes adopt its state, unless they
- * know a later schema, range map or change of a role. Such a node gives the others its revocations, and stops.
+ * know a later schema, range map or change of a role. Such a node stops.
+ *
+ * <p>No survivor may know of a revocation, so from feature version 8 on a recovery suspends all roles until an operator confirms them. In version 7, a node that
+ * stops first gives the others its revocations.
  */
 public final class MetadataRecovery {
     /** Added to versions once per epoch, so that they exceed any that lost changes or a replaced recovery used. */
@@ -99,7 +103,10 @@ public final class MetadataRecovery {
                 state.statementHistory(),
                 state.roleHistory(),
                 point.roleVersion());
-        boolean hasRoleVersion = snapshot.getMetadata().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
+        FeatureState features = snapshot.getMetadata().features();
+        // Without the roles of this point, no survivor reports a revocation.
+        boolean mergesRevocations =
+                features.activeVersion() >= FeatureVersions.CORRECTED_APPLY && !suspendsRoles(features);
         file.write(new MetadataSnapshot(
                         epoch,
                         new AppliedPosition(old.index(), old.term(), membership),
@@ -108,8 +115,13 @@ public final class MetadataRecovery {
                                 .withRecovery(new RecoveryHistory.Recovery(
                                         snapshot.epoch(),
                                         point,
-                                        hasRoleVersion ? state.metadata().roles() : List.of())))
+                                        mergesRevocations ? state.metadata().roles() : List.of())))
                 .toBytes());
+    }
+
+    /** A survivor can have missed the end of a finalization. Once that has begun, no member returns to an earlier release. */
+    private static boolean suspendsRoles(FeatureState features) {
+        return features.getDirectoryVersion() >= FeatureVersions.DATA_PATH;
     }
 
     /** Gives the metadata of a stopped node, which must have joined, the identity of a clone. */
@@ -193,6 +205,9 @@ public final class MetadataRecovery {
             new JobTransitions(draft).updateSchema(new MetadataCommand.UpdateSchema(draft.schema.version(), schema));
             new RoleTransitions(draft)
                     .revokeGrantsOnReplacedResources(state.metadata().schema());
+        }
+        if (suspendsRoles(draft.features)) {
+            new RoleTransitions(draft).setSuspension(true);
         }
         scheduler.advanceJobs();
         draft.isChanged = true;

@@ -197,6 +197,7 @@ record MetadataState(
             case CreateRole create -> roles.createRole(create.role());
             case AlterRole alter -> roles.alterRole(alter);
             case DropRole drop -> roles.dropRole(drop.name());
+            case MetadataCommand.ConfirmRoles _ -> roles.setSuspension(false);
             case GrantPermission grant -> roles.grantPermission(grant);
             case RevokePermission revoke -> roles.revokePermission(revoke);
             case RevokePermissions revoke -> roles.revokePermissions(revoke);

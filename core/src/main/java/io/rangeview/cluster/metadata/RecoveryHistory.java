@@ -22,7 +22,7 @@ record RecoveryHistory(List<Recovery> recoveries, List<MissedRevocation> pending
     /**
      * A recovery kept the changes of {@code previousEpoch} up to {@code point}.
      *
-     * @param roles those at {@code point}, with the grants adapted to its schema; empty before feature version 7
+     * @param roles those at {@code point}, with the grants adapted to its schema; empty except in feature version 7
      */
     record Recovery(int previousEpoch, RecoveryPoint point, List<Role> roles) {}
 

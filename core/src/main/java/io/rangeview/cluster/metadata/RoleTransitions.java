@@ -68,6 +68,17 @@ record RoleTransitions(MetadataDraft draft) {
         return CommandResult.ACCEPTED;
     }
 
+    /** It leaves the role version, because it revokes nothing that another recovery would have to keep. */
+    CommandResult setSuspension(boolean isSuspended) {
+        draft.roles = draft.roles.stream()
+                .map(role -> role.withSuspension(isSuspended))
+                .toList();
+        draft.baselineRoles = draft.baselineRoles.stream()
+                .map(role -> role.withSuspension(isSuspended))
+                .toList();
+        return CommandResult.ACCEPTED;
+    }
+
     CommandResult grantPermission(GrantPermission command) {
         Grant grant = command.grant();
         if (!grant.hasResourceIn(draft.schema)) {
@@ -178,6 +189,7 @@ record RoleTransitions(MetadataDraft draft) {
     }
 
     private static boolean hasAdministrator(List<Role> roles) {
-        return roles.stream().anyMatch(role -> role.isSuperuser() && role.findLoginHash() != null);
+        return roles.stream()
+                .anyMatch(role -> role.isSuperuser() && role.findLoginHash() != null && !role.isSuspended());
     }
 }

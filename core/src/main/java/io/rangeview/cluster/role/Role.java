@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the metadata version that created the role, or from feature version 8 on last disabled its login, so no earlier login has it; 0
  *     before it is stored, and for roles of releases up to 0.2.0
  * @param hasLowPriority whether its requests give way to those of other roles
+ * @param isSuspended whether a recovery of the metadata may have undone a revocation of it. It then has no access until an operator confirms the roles
  */
 public record Role(
         String name,
@@ -20,7 +21,8 @@ public record Role(
         List<Grant> grants,
         boolean isLoginDisabled,
         long id,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasLowPriority) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasLowPriority,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSuspended) {
     /** The name of the superuser that is not stored in the metadata. */
     public static final String BUILT_IN_SUPERUSER_NAME = "admin";
 
@@ -29,7 +31,7 @@ public record Role(
     }
 
     public Role(String name, @Nullable PasswordHash passwordHash, List<Grant> grants, boolean isLoginDisabled) {
-        this(name, passwordHash, grants, isLoginDisabled, 0, false);
+        this(name, passwordHash, grants, isLoginDisabled, 0, false, false);
     }
 
     /** Creates a role that can log in. */
@@ -61,11 +63,15 @@ public record Role(
     }
 
     public Role withGrants(List<Grant> newGrants) {
-        return new Role(name, passwordHash, newGrants, isLoginDisabled, id, hasLowPriority);
+        return new Role(name, passwordHash, newGrants, isLoginDisabled, id, hasLowPriority, isSuspended);
     }
 
     public Role withId(long newId) {
-        return new Role(name, passwordHash, grants, isLoginDisabled, newId, hasLowPriority);
+        return new Role(name, passwordHash, grants, isLoginDisabled, newId, hasLowPriority, isSuspended);
+    }
+
+    public Role withSuspension(boolean isNowSuspended) {
+        return new Role(name, passwordHash, grants, isLoginDisabled, id, hasLowPriority, isNowSuspended);
     }
 
     /** Returns this role with each option that is not null. */
@@ -87,6 +93,7 @@ public record Role(
                 newGrants,
                 canLogin == null ? isLoginDisabled : !canLogin,
                 id,
-                isLowPriority == null ? hasLowPriority : isLowPriority);
+                isLowPriority == null ? hasLowPriority : isLowPriority,
+                isSuspended);
     }
 }

@@ -11,6 +11,6 @@ public record RoleRequirement(
         String roleName, long roleId, @Nullable Grant grant) {
     /** Returns whether {@code role}, the current one of that name, meets the requirement. */
     public boolean isMetBy(@Nullable Role role) {
-        return role != null && role.id() == roleId && (grant == null || role.hasGrant(grant));
+        return role != null && role.id() == roleId && !role.isSuspended() && (grant == null || role.hasGrant(grant));
     }
 }

@@ -13,12 +13,23 @@ public record RoleSnapshot(List<Role> roles, long remainingLeaseNanos) {
             "this node reaches no other node to confirm its copy of the roles; use another node, or log in as "
                     + Role.BUILT_IN_SUPERUSER_NAME;
 
+    public static final String SUSPENDED_CAUSE =
+            "recover-metadata may have undone a revocation, so the stored roles are suspended; log in as "
+                    + Role.BUILT_IN_SUPERUSER_NAME
+                    + ", correct what LIST ROLES shows, and run 'rangeview confirm-roles'";
+
     public RoleSnapshot(List<Role> roles, boolean isConfirmed) {
         this(roles, isConfirmed ? Long.MAX_VALUE : 0);
     }
 
     public boolean isConfirmed() {
         return remainingLeaseNanos > 0;
+    }
+
+    /** Returns whether a login must be retried after the confirmation of the roles. The recovery can also lack its role or its password. */
+    public boolean isLoginSuspended(String name) {
+        Role role = findRole(name);
+        return role != null ? role.isSuspended() : roles.stream().anyMatch(Role::isSuspended);
     }
 
     public @Nullable Role findRole(String name) {

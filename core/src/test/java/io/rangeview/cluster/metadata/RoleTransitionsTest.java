@@ -12,6 +12,7 @@ import io.rangeview.cluster.MetadataCommand.RevokePermissions;
 import io.rangeview.cluster.MetadataCommand.UpdateSchema;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.role.Grant;
+import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleRequirement;
@@ -72,6 +73,21 @@ class RoleTransitionsTest {
         cluster.submit(new MetadataCommand.AlterRole("porter", null, false, null, null));
         cluster.submit(new MetadataCommand.AlterRole("porter", null, true, null, null));
         assertThat(login.isMetBy(cluster.getMetadata().findRole("porter"))).isFalse();
+    }
+
+    @Test
+    void suspendedSuperuserChangesNothingAndCanBeDropped() {
+        var cluster = new MetadataFixture("abc", 4, ReplicaLayout.THREE_REPLICAS, FeatureVersions.DATA_PATH);
+        Role role = new Role("former", new PasswordHash(1, "", ""), List.of(Grant.CLUSTER_ADMIN)).withSuspension(true);
+        cluster.submit(new MetadataCommand.CreateRole(role));
+        var requirement = new RoleRequirement(
+                "former", cluster.getMetadata().findRole("former").id(), Grant.CLUSTER_ADMIN);
+
+        assertThat(cluster.submit(new MetadataCommand.RunAsRole(requirement, new MetadataCommand.ConfirmRoles()))
+                        .isAccepted())
+                .isFalse();
+        assertThat(cluster.submit(new MetadataCommand.DropRole("former")).isAccepted())
+                .isTrue();
     }
 
     @Test

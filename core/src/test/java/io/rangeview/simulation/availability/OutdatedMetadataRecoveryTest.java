@@ -22,6 +22,7 @@ import io.rangeview.cluster.metadata.MetadataRecovery;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.Permission;
 import io.rangeview.cluster.role.Role;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.request.PartitionWrite;
@@ -40,9 +41,7 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -51,11 +50,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,17 +66,35 @@ final class OutdatedMetadataRecoveryTest {
     private static final int ROW_COUNT = 100;
     private static final Grant READ_GRANT = new Grant(Permission.READ, null);
 
-    private final ShipmentCluster cluster = new ShipmentCluster(1, 5, 16);
-    /** A range without a replica on the metadata leader. Its leader is lost, and its followers survive. */
-    private final NodeStatus.Replica replica =
-            cluster.getStatus(cluster.getMachine(3)).replicas().getFirst();
+    /** Marks the tests of the revocations that survivors report, which only this feature version does. */
+    private static final String VERSION_7 = "version-7";
 
-    private final Machine writer = ClusterFixtures.findMachine(cluster, replica.leaderId());
-    private final List<Machine> survivors = IntStream.range(0, ReplicaLayout.THREE_REPLICAS.replicaCount())
-            .mapToObj(slot -> findReplica(cluster, replica.range(), slot))
-            .filter(machine -> !machine.equals(writer))
-            .toList();
-    private final Machine recovered = survivors.getFirst();
+    private ShipmentCluster cluster;
+
+    /** A range without a replica on the metadata leader. Its leader is lost, and its followers survive. */
+    private NodeStatus.Replica replica;
+
+    private Machine writer;
+    private List<Machine> survivors;
+    private Machine recovered;
+
+    @BeforeEach
+    void startCluster(TestInfo test) {
+        cluster = ShipmentCluster.createWithFeatureVersion(
+                1,
+                5,
+                16,
+                test.getTags().contains(VERSION_7)
+                        ? FeatureVersions.CORRECTED_APPLY
+                        : FeatureVersions.SUPPORTED.latest());
+        replica = cluster.getStatus(cluster.getMachine(3)).replicas().getFirst();
+        writer = ClusterFixtures.findMachine(cluster, replica.leaderId());
+        survivors = IntStream.range(0, ReplicaLayout.THREE_REPLICAS.replicaCount())
+                .mapToObj(slot -> findReplica(cluster, replica.range(), slot))
+                .filter(machine -> !machine.equals(writer))
+                .toList();
+        recovered = survivors.getFirst();
+    }
 
     @Test
     void missedTruncationLosesNoLaterWriteOfARangeWithAMajority() {
@@ -125,6 +144,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void recoveredNodeDropsARoleWhoseDropAnotherSurvivorHasStored() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -143,6 +163,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void recoveryBesideARunningSurvivorRestoresNoDroppedRole() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         dropRoleUnseenBy(outdatedSurvivor);
@@ -164,6 +185,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void missedDropHoldsThroughARestartWhileTheRecoveredGroupCannotCommit() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -186,6 +208,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void survivorTakesNoDroppedRoleFromTheLeaseOfARecoveredNode() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);
@@ -208,6 +231,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void lateSurvivorRevokesOnlyWhatTheRecoveryMissedAndOnlyOnce() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine lateSurvivor = cluster.getMachine(1);
@@ -237,6 +261,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void survivorThatWasRemovedInItsAbsenceSendsItsRevocations() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine removedSurvivor = cluster.getMachine(1);
@@ -249,30 +274,47 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles of the recovered node]")
-    void removedSurvivorRepeatsRevocationsThatAreLostForFiveSeconds() {
+    void roleWhoseDropOnlyARemovedSurvivorHasStaysSuspended() {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine removedSurvivor = cluster.getMachine(1);
         long removedId = removeSurvivorWithMissedDrop(outdatedSurvivor, removedSurvivor);
-        SimulatedNetwork network = cluster.getCluster().getNetwork();
-        AtomicBoolean hasDroppedReport = new AtomicBoolean();
-        network.setFilter((senderId, _, channel, message) -> {
-            boolean isReport = senderId == removedId
-                    && channel == Channel.METADATA
-                    && new String(message, StandardCharsets.ISO_8859_1).contains("former");
-            hasDroppedReport.compareAndSet(false, isReport);
-            return isReport;
-        });
+        assertOnlySuspendedRoles();
 
         removedSurvivor.start();
-        cluster.waitUntil("a revocation report is dropped", hasDroppedReport::get);
-        cluster.runFor(Duration.ofSeconds(5));
-        network.setFilter((_, _, _, _) -> false);
         waitForEmptyDisk(removedSurvivor, removedId);
 
-        assertThat(outdatedSurvivor.getMetadata().roles())
-                .as("roles of the recovered node")
-                .isEmpty();
+        assertThat(outdatedSurvivor.getMetadata().roles()).hasSize(1);
+        assertOnlySuspendedRoles();
+    }
+
+    @Test
+    void rolesStaySuspendedThroughARestartUntilTheirConfirmation() {
+        Machine survivor = cluster.getMachine(2);
+        Machine otherSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("clerk", null, List.of(READ_GRANT), false)));
+        cluster.runFor(Duration.ofSeconds(2));
+        List<Role> expectedRoles = survivor.getMetadata().roles();
+
+        recoverMetadata(survivor, otherSurvivor);
+        otherSurvivor.getProcess().cutPower();
+        otherSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertOnlySuspendedRoles();
+
+        confirmDisks(survivor);
+        commitCommand(survivor, new MetadataCommand.ConfirmRoles());
+        assertThat(List.of(survivor, otherSurvivor))
+                .extracting(this::listEffectiveRoles)
+                .containsOnly(expectedRoles);
+    }
+
+    private void assertOnlySuspendedRoles() {
+        assertThat(cluster.getMachines().stream()
+                        .filter(Machine::isRunning)
+                        .flatMap(machine -> listEffectiveRoles(machine).stream()))
+                .as("roles of the running nodes")
+                .isNotEmpty()
+                .allMatch(Role::isSuspended);
     }
 
     /** Returns the node id of {@code removedSurvivor}, which stays stopped. */
@@ -303,6 +345,7 @@ final class OutdatedMetadataRecoveryTest {
     /** The member numbers decide which of two recoveries from one point replaces the other. */
     @ParameterizedTest
     @CsvSource({"1, 2", "2, 1"})
+    @Tag(VERSION_7)
     void secondRecoveryOnAThirdSurvivorKeepsACommittedMissedDrop(int firstIndex, int thirdIndex) {
         Machine firstSurvivor = cluster.getMachine(firstIndex);
         Machine thirdSurvivor = cluster.getMachine(thirdIndex);
@@ -334,7 +377,6 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[grants after the return of the first survivor]")
     void returningSurvivorKeepsAGrantThatFollowsTheSecondRecovery() {
         Machine firstSurvivor = cluster.getMachine(2);
         Machine secondSurvivor = cluster.getMachine(1);
@@ -346,9 +388,6 @@ final class OutdatedMetadataRecoveryTest {
         secondSurvivor.getProcess().kill();
         recoverMetadata(firstSurvivor, secondSurvivor);
         startRefusingSurvivor(secondSurvivor);
-        cluster.waitUntil(
-                "the revocation is committed",
-                () -> firstSurvivor.getMetadata().findRole("former").grants().isEmpty());
         firstSurvivor.getProcess().kill();
         recoverMetadata(secondSurvivor, firstSurvivor);
         commitCommand(secondSurvivor, new MetadataCommand.GrantPermission("former", READ_GRANT));
@@ -362,8 +401,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[roles after the second recovery]")
-    void secondRecoveryOnALaterMemberKeepsACommittedMissedDrop() {
+    void secondRecoveryOnALaterMemberGivesADroppedRoleNoAccess() {
         Machine firstSurvivor = cluster.getMachine(2);
         Machine currentSurvivor = cluster.getMachine(1);
         dropRoleUnseenBy(firstSurvivor, currentSurvivor);
@@ -376,15 +414,10 @@ final class OutdatedMetadataRecoveryTest {
         laterMember.getProcess().kill();
         startRefusingSurvivor(currentSurvivor);
         currentSurvivor.retire();
-        cluster.waitUntil(
-                "the drop is committed",
-                () -> firstSurvivor.getMetadata().roles().isEmpty());
 
         recoverMetadata(laterMember, firstSurvivor);
 
-        assertThat(listEffectiveRoles(firstSurvivor))
-                .as("roles after the second recovery")
-                .isEmpty();
+        assertOnlySuspendedRoles();
     }
 
     private void startRefusingSurvivor(Machine survivor) {
@@ -420,6 +453,7 @@ final class OutdatedMetadataRecoveryTest {
     }
 
     @Test
+    @Tag(VERSION_7)
     void secondRecoveryUndoesNoDropThatFollowedTheFirst() {
         Machine firstSurvivor = cluster.getMachine(2);
         Machine secondSurvivor = cluster.getMachine(1);
@@ -558,6 +592,7 @@ final class OutdatedMetadataRecoveryTest {
 
     @ParameterizedTest
     @MethodSource("listRevocations")
+    @Tag(VERSION_7)
     void secondRecoveryOnTheSurvivorThatHasARevocationReplacesTheFirst(MetadataCommand revocation) {
         Machine outdatedSurvivor = cluster.getMachine(2);
         Machine otherSurvivor = cluster.getMachine(1);

@@ -299,6 +299,7 @@ public final class Machine {
                 .withDiskUsageSupplier(() -> new DiskUsage(
                         Math.max(0, freeDiskBytes.getAsLong() - DiskReservations.MIN_BULK_HEADROOM_BYTES),
                         diskUsage.usedBytes()))
+                .withVersionSupport(cluster.getVersionSupport())
                 .withNodeDownTimeout(shape.nodeDownTimeout())
                 .withBackgroundRepairInterval(shape.backgroundRepairInterval());
     }

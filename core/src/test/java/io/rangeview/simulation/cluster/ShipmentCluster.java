@@ -10,6 +10,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.Node;
@@ -72,12 +73,35 @@ public final class ShipmentCluster {
 
     public ShipmentCluster(
             long seed, ClusterIdentity identity, NodeOptions options, RaftLogOptions logOptions, SiteLayout sites) {
+        this(seed, identity, options, logOptions, sites, FeatureVersions.SUPPORTED.latest());
+    }
+
+    /** As {@link #ShipmentCluster(long, int, int)}, with nodes whose latest feature version is {@code featureVersion}. */
+    public static ShipmentCluster createWithFeatureVersion(
+            long seed, int nodeCount, int rangeCount, int featureVersion) {
+        return new ShipmentCluster(
+                seed,
+                new ClusterIdentity(new UUID(0, seed), "scripted", rangeCount, 1, nodeCount),
+                createOptions(NodeOptions.DEFAULT.changeLogRetention(), NodeOptions.DEFAULT.queueBytes()),
+                LARGE_LOG_OPTIONS,
+                SiteLayout.ONE_SITE,
+                featureVersion);
+    }
+
+    private ShipmentCluster(
+            long seed,
+            ClusterIdentity identity,
+            NodeOptions options,
+            RaftLogOptions logOptions,
+            SiteLayout sites,
+            int featureVersion) {
         this.rangeCount = identity.rangeCount();
         this.simulator = new Simulator(seed);
         this.cluster = SimulatedCluster.createWithoutHistory(
                 simulator,
                 new ClusterShape(identity, options, Duration.ofMinutes(1), Duration.ofDays(1), 1, sites),
                 logOptions);
+        cluster.setLatestFeatureVersion(featureVersion);
         getMachines().forEach(Machine::start);
         waitUntilHealthy();
         List<Keyspace> keyspaces = List.of(new Keyspace(Shipments.KEYSPACE, Map.of(), true));

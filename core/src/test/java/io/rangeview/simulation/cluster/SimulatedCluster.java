@@ -1,6 +1,8 @@
 package io.rangeview.simulation.cluster;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.metadata.VersionSupport;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
@@ -47,6 +49,7 @@ public final class SimulatedCluster {
     private final ClockFaults clockFaults = new ClockFaults(this);
     private final OperatorStalls operatorStalls;
     private long damageEndNanos = -1;
+    private VersionSupport versionSupport = VersionSupport.DEFAULT;
 
     /** Learns that a machine has just stored a segment whose cursor is below its high-water mark. */
     interface CatchUpListener {
@@ -79,6 +82,15 @@ public final class SimulatedCluster {
         cluster.markDriftInjected();
         cluster.markDamaged();
         return cluster;
+    }
+
+    /** Makes {@code version} the latest feature version of the processes that start from now on. */
+    void setLatestFeatureVersion(int version) {
+        versionSupport = new VersionSupport(new FeatureVersions(FeatureVersions.SUPPORTED.oldest(), version), _ -> {});
+    }
+
+    VersionSupport getVersionSupport() {
+        return versionSupport;
     }
 
     /** Sets the CPU cost factor of all running and future processes. It is 0 by default, which makes work free. */

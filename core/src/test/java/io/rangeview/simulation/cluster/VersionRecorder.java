@@ -97,6 +97,7 @@ public final class VersionRecorder {
                 new MetadataCommand.AlterRole("reader", null, true, null),
                 new MetadataCommand.GrantPermission("reader", new Grant(Permission.READ, null)),
                 new MetadataCommand.RevokePermissions("reader", List.of(Permission.READ), null, null),
+                new MetadataCommand.ConfirmRoles(),
                 new MetadataCommand.DropRole("reader"),
                 new MetadataCommand.RecordFailedJob(
                         JobSpecification.createBackupJob(

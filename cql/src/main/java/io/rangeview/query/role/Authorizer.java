@@ -132,6 +132,9 @@ public record Authorizer(Database database, boolean isLoginRequired, Set<String>
             throw new QueryException(
                     QueryException.Kind.UNAUTHORIZED, "role " + roleName + " no longer exists, or has lost LOGIN");
         }
+        if (role.isSuspended()) {
+            throw new QueryException(QueryException.Kind.UNAVAILABLE, RoleSnapshot.SUSPENDED_CAUSE);
+        }
         if (!roles.isConfirmed()) {
             throw new QueryException.UnconfirmedRoles();
         }

@@ -79,6 +79,7 @@ final class AdminRoutes {
                 createGet("/v1/upgrade", _ -> upgrade.getStatus()),
                 createPost("/v1/upgrade/finalize", _ -> upgrade.startFinalization()),
                 createPost("/v1/confirm-disks", _ -> cluster.confirmDisks()),
+                createPost("/v1/confirm-roles", _ -> cluster.confirmRoles()),
                 createPost("/v1/ranges/{number}/override", this::overrideRange));
     }
 

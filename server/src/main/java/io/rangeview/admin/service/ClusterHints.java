@@ -8,6 +8,8 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.role.Role;
+import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.schema.EncryptionOptions;
 import io.rangeview.schema.Table;
@@ -44,6 +46,9 @@ public final class ClusterHints {
         List<String> hints = new ArrayList<>();
         findRangeCountHint(metadata.identity().rangeCount(), metadata.countActiveMembers(), metadata.replicaLayout())
                 .ifPresent(hints::add);
+        if (metadata.roles().stream().anyMatch(Role::isSuspended)) {
+            hints.add(RoleSnapshot.SUSPENDED_CAUSE);
+        }
         hints.addAll(SiteStatus.listHints(metadata));
         hints.addAll(listRackHints(metadata));
         for (Table view : metadata.schema().getViews()) {

@@ -18,6 +18,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.table.replica.SurvivorCheck;
@@ -97,6 +98,17 @@ final class ClusterOperations {
     MessageResponse confirmDisks() {
         node.confirmDisks();
         return new MessageResponse("groups with a reachable majority continue without their unreachable voters");
+    }
+
+    MessageResponse confirmRoles() {
+        long roleCount = metadataAccess.readLatest().roles().stream()
+                .filter(Role::isSuspended)
+                .count();
+        if (roleCount == 0) {
+            return new MessageResponse("no role is suspended");
+        }
+        metadataAccess.submitCommand(new MetadataCommand.ConfirmRoles());
+        return new MessageResponse("confirmed " + roleCount + (roleCount == 1 ? " role" : " roles"));
     }
 
     MessageResponse overrideRange(long range, @Nullable String survivorAddress, boolean isForced) {

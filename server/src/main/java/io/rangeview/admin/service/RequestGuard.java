@@ -139,6 +139,12 @@ final class RequestGuard implements AutoCloseable {
             MetadataAccess.awaitResult(metadataService.awaitRoleConfirmation(), "the node is stalled");
         }
         RoleSnapshot roles = metadataService.getRoles();
+        if (!isSuperuser && roles.isLoginSuspended(credentials.name())) {
+            if (requiredLevel == AccessLevel.PROBE) {
+                return new Caller(null, AccessLevel.PROBE);
+            }
+            throw new AdminException(HTTP_UNAVAILABLE, RoleSnapshot.SUSPENDED_CAUSE);
+        }
         Role role = isSuperuser ? null : roles.findRole(credentials.name());
         boolean isValid = verifier.isKnownValid(credentials, role)
                 || MetadataAccess.awaitResult(

@@ -272,6 +272,17 @@ class AdminServerTest {
     }
 
     @Test
+    void refusesASuspendedRoleWithARetryableStatus(@TempDir Path root) throws IOException {
+        ClientCredentials superuser = startSecureServer(root);
+        PasswordHash hash = PasswordHash.create("secret", new Random(1));
+        node.roles.add(new Role("operator", hash, List.of(Grant.CLUSTER_ADMIN)).withSuspension(true));
+
+        assertFailure(() -> logInAs(superuser, "operator", "secret").listJobs(), 503, "confirm-roles");
+        assertFailure(() -> logInAs(superuser, "operator", "secret").confirmRoles(), 503, "confirm-roles");
+        assertThat(createClient(superuser).confirmRoles().message()).isEqualTo("confirmed 1 role");
+    }
+
+    @Test
     void logsFailedHandshakesFailedLoginsAndChanges(@TempDir Path root) throws IOException {
         ClientCredentials superuser = startSecureServer(root);
         Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
