@@ -1,6 +1,7 @@
 package io.rangeview.storage;
 
 import io.rangeview.schema.KeyRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,13 @@ public interface TierSnapshot extends StoreSnapshot {
     /** As {@link #openRangeSnapshot}, for the keys in {@code rangesByFamily}. */
     default TierSnapshot openNarrowedSnapshot(Map<Family, List<KeyRange>> rangesByFamily) {
         return addReference();
+    }
+
+    /** Returns the value of each of {@code keys} in {@link Family#ROWS}, or null for an absent one. It blocks on the disk. */
+    default List<byte @Nullable []> readRows(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(Family.ROWS, key)));
+        return values;
     }
 
     /** Starts to read {@code keys}, which the caller may reuse on return. The caller keeps a reference until the callback. Never blocks. */

@@ -150,6 +150,7 @@ public abstract class DiskTierContract {
                 runQueuedTasks();
 
                 assertThat(values.join())
+                        .containsExactlyElementsOf(snapshot.readRows(keys))
                         .containsExactlyElementsOf(keys.stream()
                                 .map(model.getRecords(Family.ROWS)::get)
                                 .toList());

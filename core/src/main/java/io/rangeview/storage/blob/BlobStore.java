@@ -264,7 +264,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** As {@link #openResolvedSnapshot}, for many readers. */
     public SharedSnapshot openSharedSnapshot() {
-        return new SharedSnapshot(this, files, referenceCache);
+        return new SharedSnapshot(database, files, referenceCache);
     }
 
     /** Returns the table files. Only this store may write them. */

@@ -5,6 +5,7 @@ import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.ReferenceCounter;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.rocks.RocksStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +18,22 @@ public final class SharedSnapshot implements StoreSnapshot {
     private final ReferenceCache cache;
     private final long cacheVersion;
     private final BlobFiles.Epoch filesEpoch;
+    private final RocksStore.RocksSnapshot tableFiles;
     private final StoreSnapshot snapshot;
     private final ReferenceCounter references = new ReferenceCounter();
 
-    SharedSnapshot(BlobStore store, BlobFiles files, ReferenceCache cache) {
+    SharedSnapshot(RocksStore database, BlobFiles files, ReferenceCache cache) {
         this.files = files;
         this.cache = cache;
         this.cacheVersion = cache.getWriteVersion();
-        this.filesEpoch = files.getEpoch();
-        this.snapshot = store.openResolvedSnapshot();
+        this.filesEpoch = files.pinEpoch();
+        try {
+            this.tableFiles = database.openSnapshot();
+        } catch (RuntimeException exception) {
+            filesEpoch.unpin();
+            throw exception;
+        }
+        this.snapshot = new BlobSnapshot(tableFiles, files, filesEpoch);
     }
 
     @Override
@@ -47,6 +55,11 @@ public final class SharedSnapshot implements StoreSnapshot {
     @Override
     public LargeCellScan scanLargeCells(List<byte[]> keys) {
         return snapshot.scanLargeCells(keys);
+    }
+
+    /** See {@link RocksStore#tryGetRows}. */
+    public List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
+        return tableFiles.tryGetRows(keys);
     }
 
     /** {@code storedValue} is a value, or a reference of this snapshot or of a later flush. */

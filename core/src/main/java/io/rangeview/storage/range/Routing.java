@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,17 +89,20 @@ public final class Routing {
         return Stream.concat(Stream.of(sharedStore), overlappingStores).toList();
     }
 
-    List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
+    /** Passes each store's share of {@code keys} to {@code rowReader}, and returns the values in the order of {@code keys}. */
+    public List<byte @Nullable []> readRows(
+            List<byte[]> keys, BiFunction<BlobStore, List<byte[]>, List<byte @Nullable []>> rowReader) {
         if (!hasDedicatedStores()) {
-            return sharedStore.tryGetRows(keys);
+            return rowReader.apply(sharedStore, keys);
         }
         Map<BlobStore, List<Integer>> indexesByStore = IntStream.range(0, keys.size())
                 .boxed()
                 .collect(Collectors.groupingBy(index -> getStore(Family.ROWS, keys.get(index))));
         List<byte @Nullable []> values = new ArrayList<>(Collections.nCopies(keys.size(), null));
         indexesByStore.forEach((store, indexes) -> {
-            Iterator<byte @Nullable []> storeValues =
-                    store.tryGetRows(indexes.stream().map(keys::get).toList()).iterator();
+            Iterator<byte @Nullable []> storeValues = rowReader
+                    .apply(store, indexes.stream().map(keys::get).toList())
+                    .iterator();
             indexes.forEach(index -> values.set(index, storeValues.next()));
         });
         return values;

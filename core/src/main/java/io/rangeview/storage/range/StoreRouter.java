@@ -150,7 +150,7 @@ public final class StoreRouter implements AutoCloseable {
 
     /** See {@link RocksStore#tryGetRows}. */
     public List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
-        return readRouted(current -> current.tryGetRows(keys), _ -> {});
+        return readRouted(current -> current.readRows(keys, BlobStore::tryGetRows), _ -> {});
     }
 
     /** Updates the sizes of all stores, and returns the largest backlog of their compactions. */

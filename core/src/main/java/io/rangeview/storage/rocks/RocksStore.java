@@ -292,7 +292,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return use(() -> database.getLongProperty(getHandle(Family.LARGE_CELLS), "rocksdb.total-blob-file-size"));
     }
 
-    public StoreSnapshot openSnapshot() {
+    public RocksSnapshot openSnapshot() {
         return use(() -> register(new RocksSnapshot()));
     }
 
@@ -526,11 +526,19 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     /** Many threads may read it at once. Each read holds {@code releaseLock} shared. */
-    private final class RocksSnapshot implements StoreSnapshot, RocksHandle {
+    public final class RocksSnapshot implements StoreSnapshot, RocksHandle {
         private final Snapshot snapshot = database.getSnapshot();
         private final StampedLock releaseLock = new StampedLock();
         private volatile @Nullable ReadOptions pointReadOptions;
         private boolean isReleased;
+
+        private RocksSnapshot() {}
+
+        /** As {@link RocksStore#tryGetRows}. */
+        public List<byte @Nullable []> tryGetRows(List<byte[]> keys) {
+            List<ColumnFamilyHandle> handles = Collections.nCopies(keys.size(), getHandle(Family.ROWS));
+            return read(() -> database.multiGetAsList(getPointReadOptions(), handles, keys));
+        }
 
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
@@ -559,16 +567,18 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         }
 
         private byte @Nullable [] readValue(Family family, byte[] key) {
-            return read(() -> {
-                ReadOptions current = pointReadOptions;
-                return database.get(getHandle(family), current == null ? createPointReadOptions() : current, key);
-            });
+            return read(() -> database.get(getHandle(family), getPointReadOptions(), key));
+        }
+
+        private ReadOptions getPointReadOptions() {
+            ReadOptions current = pointReadOptions;
+            return current == null ? createPointReadOptions() : current;
         }
 
         private synchronized ReadOptions createPointReadOptions() {
             ReadOptions current = pointReadOptions;
             if (current == null) {
-                current = new ReadOptions().setSnapshot(snapshot);
+                current = new ReadOptions().setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_READ_BYTES);
                 pointReadOptions = current;
             }
             return current;

@@ -28,6 +28,9 @@ final class RocksTierSnapshot implements TierSnapshot {
     /** RocksDB waits for the disk once for each row, so more rows of a batch are read by further threads. */
     private static final int MAX_ROWS_PER_TASK = 8;
 
+    /** Fewer rows do not repay the fixed cost of a batch. */
+    private static final int MIN_BATCH_ROWS = 4;
+
     private final Routing routing;
     private final RoutedSnapshot<SharedSnapshot> stores;
     private final long version;
@@ -62,6 +65,11 @@ final class RocksTierSnapshot implements TierSnapshot {
     @Override
     public LargeCellScan scanLargeCells(List<byte[]> keys) {
         return stores.scanLargeCells(keys);
+    }
+
+    @Override
+    public List<byte @Nullable []> readRows(List<byte[]> keys) {
+        return routing.readRows(keys, (store, storeKeys) -> readStoreRows(stores.getSnapshot(store), storeKeys));
     }
 
     @Override
@@ -151,22 +159,33 @@ final class RocksTierSnapshot implements TierSnapshot {
 
     private void startReads(List<byte[]> keys, int firstIndex, RowReadResult result) {
         try {
-            readExecutor.execute(() -> readRows(keys, firstIndex, result));
+            readExecutor.execute(() -> runReads(keys, firstIndex, result));
         } catch (RejectedExecutionException exception) {
             result.failReads(keys.size(), new StorageException("the store is closed", exception));
         }
     }
 
-    private void readRows(List<byte[]> keys, int firstIndex, RowReadResult result) {
-        for (int index = 0; index < keys.size(); index++) {
-            byte[] value;
-            try {
-                value = get(Family.ROWS, keys.get(index));
-            } catch (RuntimeException exception) {
-                result.failReads(keys.size() - index, exception);
-                return;
-            }
-            result.setValue(firstIndex + index, value);
+    private void runReads(List<byte[]> keys, int firstIndex, RowReadResult result) {
+        List<byte @Nullable []> values;
+        try {
+            values = readRows(keys);
+        } catch (RuntimeException exception) {
+            result.failReads(keys.size(), exception);
+            return;
         }
+        for (int index = 0; index < keys.size(); index++) {
+            result.setValue(firstIndex + index, values.get(index));
+        }
+    }
+
+    /** A batch returns null for a failed read too, so such a key is read again by itself. */
+    private static List<byte @Nullable []> readStoreRows(SharedSnapshot store, List<byte[]> keys) {
+        List<byte @Nullable []> batchValues = keys.size() < MIN_BATCH_ROWS ? null : store.tryGetRows(keys);
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] value = batchValues == null ? null : batchValues.get(index);
+            values.add(value == null ? store.get(Family.ROWS, keys.get(index)) : value);
+        }
+        return values;
     }
 }
