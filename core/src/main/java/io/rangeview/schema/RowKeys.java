@@ -47,17 +47,20 @@ public final class RowKeys {
     private static ByteWriter startKey(Table table, List<byte[]> partitionKey, int suffixBytes) {
         byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
         int prefixBytes = TOKEN_PREFIX_BYTES + ByteWriter.getVarLongSize(serializedKey.length) + serializedKey.length;
-        return writePartitionPrefix(table, serializedKey, new ByteWriter(prefixBytes + suffixBytes));
+        ByteWriter writer = new ByteWriter(prefixBytes + suffixBytes);
+        writePartitionPrefix(table, serializedKey, 0, serializedKey.length, writer);
+        return writer;
     }
 
     public static void writePartitionPrefix(Table table, List<byte[]> partitionKey, ByteWriter writer) {
-        writePartitionPrefix(table, Tokens.serializePartitionKey(partitionKey), writer);
+        byte[] serializedKey = Tokens.serializePartitionKey(partitionKey);
+        writePartitionPrefix(table, serializedKey, 0, serializedKey.length, writer);
     }
 
-    private static ByteWriter writePartitionPrefix(Table table, byte[] serializedKey, ByteWriter writer) {
-        return writer.writeInt(table.id())
-                .writeLong(Tokens.computeToken(serializedKey) ^ Long.MIN_VALUE)
-                .writeBytes(serializedKey);
+    /** Writes the prefix of the partition whose {@linkplain Tokens#serializePartitionKey serialized key} is a part of {@code array}. */
+    public static void writePartitionPrefix(Table table, byte[] array, int offset, int length, ByteWriter writer) {
+        writer.writeInt(table.id()).writeLong(Tokens.computeToken(array, offset, length) ^ Long.MIN_VALUE);
+        writer.writeVarLong(length).writeRaw(array, offset, length);
     }
 
     /** Returns the size of the tag and the clustering. Values of up to 8 bytes mostly have a fixed length, and so no terminator. */

@@ -35,27 +35,32 @@ public final class Tokens {
     }
 
     public static long computeToken(byte[] serializedPartitionKey) {
-        int length = serializedPartitionKey.length;
+        return computeToken(serializedPartitionKey, 0, serializedPartitionKey.length);
+    }
+
+    /** Returns the token of the serialized partition key that is a part of {@code array}. */
+    public static long computeToken(byte[] array, int startOffset, int length) {
+        int endOffset = startOffset + length;
         long firstHash = 0;
         long secondHash = 0;
-        int offset = 0;
-        for (; offset + BLOCK_BYTES <= length; offset += BLOCK_BYTES) {
-            firstHash ^= mixFirstWord((long) BLOCK_VIEW.get(serializedPartitionKey, offset));
+        int offset = startOffset;
+        for (; offset + BLOCK_BYTES <= endOffset; offset += BLOCK_BYTES) {
+            firstHash ^= mixFirstWord((long) BLOCK_VIEW.get(array, offset));
             firstHash = (Long.rotateLeft(firstHash, 27) + secondHash) * 5 + 0x52dce729;
-            secondHash ^= mixSecondWord((long) BLOCK_VIEW.get(serializedPartitionKey, offset + Long.BYTES));
+            secondHash ^= mixSecondWord((long) BLOCK_VIEW.get(array, offset + Long.BYTES));
             secondHash = (Long.rotateLeft(secondHash, 31) + firstHash) * 5 + 0x38495ab5;
         }
-        firstHash ^= mixFirstWord(readTailWord(serializedPartitionKey, offset)) ^ length;
-        secondHash ^= mixSecondWord(readTailWord(serializedPartitionKey, offset + Long.BYTES)) ^ length;
+        firstHash ^= mixFirstWord(readTailWord(array, offset, endOffset)) ^ length;
+        secondHash ^= mixSecondWord(readTailWord(array, offset + Long.BYTES, endOffset)) ^ length;
         firstHash += secondHash;
         secondHash += firstHash;
         long token = finalizeHash(firstHash) + finalizeHash(secondHash);
         return token == Long.MIN_VALUE ? Long.MAX_VALUE : token;
     }
 
-    private static long readTailWord(byte[] bytes, int offset) {
+    private static long readTailWord(byte[] bytes, int offset, int endOffset) {
         long word = 0;
-        for (int index = 0; index < Long.BYTES && offset + index < bytes.length; index++) {
+        for (int index = 0; index < Long.BYTES && offset + index < endOffset; index++) {
             word ^= (long) bytes[offset + index] << (Byte.SIZE * index);
         }
         return word;

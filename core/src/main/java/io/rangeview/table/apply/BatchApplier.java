@@ -54,6 +54,7 @@ public final class BatchApplier {
     private final RangeState state;
     private final FaultInjector faults;
     private final Counters counters;
+    private final ApplyScratch scratch;
     private final RowBuffer buffer;
     private final ChangeRecorder recorder;
     private final WriteApplier writeApplier;
@@ -74,14 +75,27 @@ public final class BatchApplier {
     /** Creates an applier that calls {@code permitAcquirer}, which may block, whenever an entry needs much memory. */
     public BatchApplier(
             StoreReader store, RangeState state, FaultInjector faults, Counters counters, LongConsumer permitAcquirer) {
+        this(store, state, faults, counters, permitAcquirer, ApplyScratch.createEmpty());
+    }
+
+    /** Creates an applier that uses {@code scratch} until {@link #applyEntries} returns. */
+    public BatchApplier(
+            StoreReader store,
+            RangeState state,
+            FaultInjector faults,
+            Counters counters,
+            LongConsumer permitAcquirer,
+            ApplyScratch scratch) {
+        this.scratch = scratch;
         this.state = state;
         this.faults = faults;
         this.counters = counters;
-        this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer));
+        this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer), scratch.rows, scratch.writes);
         this.recorder = new ChangeRecorder(
                 state,
                 buffer,
-                new ImageAppender(store, state.getKeyspace(), state.getImageLogEnds(), buffer.getWrites()));
+                new ImageAppender(store, state.getKeyspace(), state.getImageLogEnds(), buffer.getWrites()),
+                scratch.deltas);
         this.writeApplier = new WriteApplier(state, buffer, recorder, faults, counters, outcomes);
         this.transactionApplier = new TransactionApplier(writeApplier, outcomes);
         this.batchLogApplier = new BatchLogApplier(state, buffer, recorder::recordInternal);
@@ -105,6 +119,14 @@ public final class BatchApplier {
 
     /** As {@link #applyEntries(List, WriteSet)}, but it stops after the first entry at which {@code isTimeUp} is true. */
     public AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
+        try {
+            return applyBatch(entries, writes, isTimeUp);
+        } finally {
+            scratch.clearBuffers();
+        }
+    }
+
+    private AppliedBatch applyBatch(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
         long firstIndex = state.getPosition().index() + 1;
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
@@ -130,7 +152,7 @@ public final class BatchApplier {
                 state.getLeaderTimeMicros(),
                 state.getChangeLogBytes(),
                 changes);
-        byte[] encodedRecord = record.toBytes(state.getScratch());
+        byte[] encodedRecord = record.toBytes(scratch.rows.getBuffer());
         state.addChangeLogBytes(encodedRecord.length);
         recorder.getImages().finishRecords();
         writes.addAll(buffer.getWrites());
@@ -154,6 +176,7 @@ public final class BatchApplier {
             throw new IllegalStateException("entry " + entry.index() + " cannot follow entry "
                     + state.getPosition().index());
         }
+        scratch.rows.releaseTables();
         List<RowChange> rowChanges = recorder.startEntry(entry.index());
         WriteOutcome outcome =
                 entry.type() == EntryType.COMMAND ? applyCommand(decodeCommand(entry), entry.index()) : null;
@@ -184,7 +207,8 @@ public final class BatchApplier {
             buffer.getBudget().startEntry(state.getEntryFormat());
             buffer.getBudget()
                     .reserveUnchargedBytes(MemoryCosts.MAX_DECODED_BYTES_PER_COMMAND_BYTE * entry.payload().length);
-            return Command.decode(entry.payload(), state.getSchemaCache());
+            Command command = scratch.reads.takeCommand(entry.payload());
+            return command != null ? command : Command.decode(entry.payload(), state.getSchemaCache());
         } catch (DecodingException exception) {
             throw new IllegalStateException("entry " + entry.index() + " is malformed", exception);
         }

@@ -1,11 +1,9 @@
 package io.rangeview.table.apply;
 
-import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.Values;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
@@ -21,13 +19,7 @@ import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
-import io.rangeview.table.row.IndexFunction;
-import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
-import io.rangeview.table.row.ValueLoader;
-import io.rangeview.table.row.ViewFunction;
-import io.rangeview.table.row.ViewInput;
-import io.rangeview.table.row.ViewRow;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.stream.StreamAppender;
 import io.rangeview.table.stream.StreamRecorder;
@@ -36,7 +28,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
@@ -63,14 +54,15 @@ final class ChangeRecorder {
         }
     }
 
-    ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images) {
+    ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images, DeltaCollector deltas) {
         this.images = images;
         this.streamAppender = new StreamAppender(state, buffer, images, this::recordInternal);
         this.streams = new StreamRecorder(state, buffer, streamAppender);
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
-        this.deltas = new DeltaCollector(buffer.getBudget());
+        this.deltas = deltas;
+        deltas.reset(buffer.getBudget());
     }
 
     /** Starts the entry at {@code entryIndex}, and returns the list that will collect its row changes. */
@@ -191,46 +183,29 @@ final class ChangeRecorder {
             @Nullable PendingDeleteMask streamMask,
             boolean mayChangeValues,
             List<PreparedChange> changes) {
-        List<ViewFunction> views = partition.getViews();
+
         BaseRow oldRow = editor.getOldRow();
         BaseRow newRow = editor.buildRow();
-        byte[] record = newRow.encode(state.getScratch().createWriter());
+        byte[] record = newRow.encode(buffer.getScratch());
         if (Arrays.equals(editor.getOldRecord(), record)) {
             return;
         }
         state.getRowBounds().addRowSize(editor.getKey(), newRow);
-        List<SegmentChange> segmentChanges = new ArrayList<>(views.size() + 1);
-        BitSet changedColumnIds = views.isEmpty() ? new BitSet(0) : newRow.findChangedColumns(oldRow);
-        boolean hasExpiry = oldRow.expiry() != null || newRow.expiry() != null;
-        ViewInput oldInput = new ViewInput(editor.getKey(), oldRow, editor);
-        ViewInput newInput = new ViewInput(editor.getKey(), newRow, editor);
-        RemovedKeyLimiter keyLimiter = new RemovedKeyLimiter(oldRow, editor);
-        for (ViewFunction view : views) {
-            IndexFunction indexFunction = view.getIndex();
-            if (indexFunction != null) {
-                if (changedColumnIds.get(indexFunction.getColumnId())) {
-                    indexFunction.visitChanges(
-                            editor.getKey(),
-                            oldRow,
-                            newRow,
-                            editor,
-                            (termHash, entry, isInsert) -> segmentChanges.add(
-                                    recordIndexChange(view.getView().id(), termHash, entry, isInsert)));
-                }
-            } else if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
-                ViewRow oldViewRow = view.deriveRow(oldInput);
-                ViewRow newViewRow = view.deriveNextRow(oldViewRow, changedColumnIds, newInput);
-                if (newViewRow != null && (oldViewRow == null || !Arrays.equals(oldViewRow.key(), newViewRow.key()))) {
-                    partition.countInsertedViewKey(newViewRow.key());
-                }
-                recordViewChange(view, oldViewRow, newViewRow, editor.getKey(), editor, segmentChanges);
-                keyLimiter.limitKeys(view, segmentChanges);
-            }
-        }
+        BitSet changedColumnIds = newRow.findChangedColumns(oldRow);
+        ViewChangeRecorder views = new ViewChangeRecorder(
+                deltas,
+                layout,
+                index,
+                editor,
+                buffer.getScratch(),
+                partition.getViews().size());
+        views.recordViews(partition, changedColumnIds);
         RowMutation mutation =
-                RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor);
+                oldRow.cells().hasLargeCell(changedColumnIds) || newRow.cells().hasLargeCell(changedColumnIds)
+                        ? RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor)
+                        : new RowMutation(editor.getKey(), record, List.of(), List.of());
         RowChange rowChange =
-                createRowChange(mutation, editor.getOldRecord(), segmentChanges, keyLimiter.getOldKeyValues());
+                createRowChange(mutation, editor.getOldRecord(), views.getChanges(), views.getOldKeyValues());
         PreparedChange change =
                 prepareChange(mutation, rowChange, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
         changes.add(
@@ -254,68 +229,6 @@ final class ChangeRecorder {
         }
     }
 
-    /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
-    private void recordViewChange(
-            ViewFunction view,
-            @Nullable ViewRow oldRow,
-            @Nullable ViewRow newRow,
-            byte[] baseKey,
-            ValueLoader loader,
-            List<SegmentChange> changes) {
-        int viewId = view.getView().id();
-        ScratchBuffer scratch = state.getScratch();
-        if (oldRow != null && newRow != null && Arrays.equals(oldRow.key(), newRow.key())) {
-            if (!newRow.hasRecordOf(oldRow, scratch)) {
-                Supplier<RowMutation> update = () ->
-                        RowMutation.createUpdate(newRow.key(), newRow.record(), oldRow.cells(), newRow.cells(), loader);
-                changes.add(recordDelta(
-                        viewId,
-                        SegmentChange.Kind.UPDATE,
-                        newRow.key(),
-                        update,
-                        newRow.computeHash() - oldRow.computeHash(scratch)));
-            }
-            return;
-        }
-        if (oldRow != null) {
-            Supplier<RowMutation> delete =
-                    () -> RowMutation.createDelete(oldRow.key(), LargeCells.listColumnIds(oldRow.cells()))
-                            .withBaseKeyHash(view.hashBaseKey(baseKey));
-            changes.add(
-                    recordDelta(viewId, SegmentChange.Kind.DELETE, oldRow.key(), delete, -oldRow.computeHash(scratch)));
-        }
-        if (newRow != null) {
-            Supplier<RowMutation> insert =
-                    () -> RowMutation.createPut(newRow, List.of(), loader).withBaseKeyHash(view.hashBaseKey(baseKey));
-            changes.add(recordDelta(viewId, SegmentChange.Kind.INSERT, newRow.key(), insert, newRow.computeHash()));
-        }
-    }
-
-    private SegmentChange recordIndexChange(int indexId, long termHash, ViewRow entry, boolean isInsert) {
-        int viewRange = entry.getViewRange(layout);
-        deltas.addDelta(
-                index,
-                indexId,
-                viewRange,
-                () -> new RowMutation(entry.key(), isInsert ? entry.record() : null, List.of(), List.of()));
-        return isInsert
-                ? new SegmentChange(indexId, viewRange, entry.computeHash(), SegmentChange.Kind.INSERT, null)
-                : new SegmentChange(
-                        indexId,
-                        viewRange,
-                        -entry.computeHash(),
-                        SegmentChange.Kind.DELETE,
-                        Values.encodeBigint(termHash));
-    }
-
-    private SegmentChange recordDelta(
-            int viewId, SegmentChange.Kind kind, byte[] key, Supplier<RowMutation> mutationSupplier, long digestDelta) {
-        int viewRange = layout.getRange(RowKeys.getToken(key));
-        deltas.addDelta(index, viewId, viewRange, mutationSupplier);
-
-        return new SegmentChange(viewId, viewRange, digestDelta, kind, kind == SegmentChange.Kind.DELETE ? key : null);
-    }
-
     private static RowChange createRowChange(
             RowMutation mutation,
             byte @Nullable [] oldRecord,
@@ -323,8 +236,9 @@ final class ChangeRecorder {
             Map<Integer, byte[]> oldKeyValues) {
 
         byte[] key = mutation.key();
-        long rowHash = Hashes.hashRow(key, mutation.record());
-        long digestDelta = rowHash - Hashes.hashRow(key, oldRecord);
+        long keyHash = Hashes.hashBytes(key);
+        long rowHash = mutation.record() == null ? 0 : Hashes.hashRow(keyHash, Hashes.hashBytes(mutation.record()));
+        long digestDelta = rowHash - (oldRecord == null ? 0 : Hashes.hashRow(keyHash, Hashes.hashBytes(oldRecord)));
         return new RowChange(
                 key, digestDelta, rowHash, ColumnMask.fromMutation(mutation), segmentChanges, oldKeyValues);
     }

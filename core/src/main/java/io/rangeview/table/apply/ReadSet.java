@@ -26,6 +26,7 @@ import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.PartitionToken;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -51,6 +52,11 @@ public final class ReadSet {
     private final KeyBatch keys = new KeyBatch();
     private final ByteWriter key = new ByteWriter();
 
+    /** The entries for which {@link #addEntry} has returned true, so that apply need not decode them again. */
+    private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+
+    private record DecodedEntry(byte[] payload, Command command) {}
+
     /** Returns the keys of the partition headers and rows that the added writes name. A key may occur more than once. */
     public KeyBatch getKeys() {
         return keys;
@@ -58,6 +64,15 @@ public final class ReadSet {
 
     public void clearKeys() {
         keys.clearKeys();
+        decodedEntries.clear();
+    }
+
+    /** Returns the command of {@code payload} if that is the next one that {@link #addEntry} has accepted, and otherwise null. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    Command takeCommand(byte[] payload) {
+        DecodedEntry next = decodedEntries.pollFirst();
+        return next != null && next.payload() == payload ? next.command() : null;
     }
 
     /** Returns copies of the keys. */
@@ -91,9 +106,15 @@ public final class ReadSet {
         }
         Command command = findSmallWrite(entry.payload());
         BaseTable table = addKeys(command, state.getSchema());
-        return table != null
-                && command instanceof Command.Write write
-                && keys.getByteCount() < MAX_KEY_BYTES
+        if (table == null || !(command instanceof Command.Write write) || !readsOnlyKeys(write, table, state)) {
+            return false;
+        }
+        decodedEntries.addLast(new DecodedEntry(entry.payload(), write));
+        return true;
+    }
+
+    private boolean readsOnlyKeys(Command.Write write, BaseTable table, RangeState state) {
+        return keys.getByteCount() < MAX_KEY_BYTES
                 && namesFewRows(write, table)
                 && !needsUnfinishedWork(write.write(), state)
                 && !mayBeLateResend(write, state)

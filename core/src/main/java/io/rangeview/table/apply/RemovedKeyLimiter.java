@@ -8,7 +8,6 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,7 +21,7 @@ final class RemovedKeyLimiter {
     private final BaseRow oldRow;
     private final ValueLoader loader;
     private final Map<Integer, byte[]> valuesByColumnId = new TreeMap<>();
-    private int checkedChangeCount;
+
     private int loggedKeyBytes;
 
     RemovedKeyLimiter(BaseRow oldRow, ValueLoader loader) {
@@ -30,24 +29,18 @@ final class RemovedKeyLimiter {
         this.loader = loader;
     }
 
-    /** Takes the row's {@code changes} after those of {@code view} were appended, and removes a key that exceeds the limit. */
-    void limitKeys(ViewFunction view, List<SegmentChange> changes) {
-        for (; checkedChangeCount < changes.size(); checkedChangeCount++) {
-            SegmentChange change = changes.get(checkedChangeCount);
-            int keyBytes = change.removedKey() == null
-                            || change.viewId() != view.getView().id()
-                    ? 0
-                    : change.removedKey().length;
-            if (keyBytes <= MAX_LOGGED_KEY_BYTES - loggedKeyBytes) {
-                loggedKeyBytes += keyBytes;
-                continue;
-            }
-            changes.set(checkedChangeCount, change.withDerivedKey());
-            for (Column column : view.getView().getPrimaryKey()) {
-                valuesByColumnId.computeIfAbsent(
-                        column.id(), columnId -> loader.loadValue(requireNonNull(Cell.find(oldRow.cells(), columnId))));
-            }
+    /** Returns {@code deletion}, a change of {@code view}, without its key if that exceeds the limit. */
+    SegmentChange limitKey(ViewFunction view, SegmentChange deletion) {
+        int keyBytes = requireNonNull(deletion.removedKey()).length;
+        if (keyBytes <= MAX_LOGGED_KEY_BYTES - loggedKeyBytes) {
+            loggedKeyBytes += keyBytes;
+            return deletion;
         }
+        for (Column column : view.getView().getPrimaryKey()) {
+            valuesByColumnId.computeIfAbsent(
+                    column.id(), columnId -> loader.loadValue(requireNonNull(Cell.find(oldRow.cells(), columnId))));
+        }
+        return deletion.withDerivedKey();
     }
 
     Map<Integer, byte[]> getOldKeyValues() {

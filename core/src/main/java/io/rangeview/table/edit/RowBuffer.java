@@ -9,6 +9,7 @@ import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowScratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,12 +30,25 @@ public final class RowBuffer {
     private final ApplyBudget budget;
     private final NavigableMap<byte[], RowMutation> lastMutations = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], Map<Integer, byte[]>> largeValues = new TreeMap<>(Arrays::compareUnsigned);
-    private final WriteSet writes = new WriteSet();
+    private final RowScratch scratch;
+    private final WriteSet writes;
     private @Nullable LargeCellKeys lastCellKeys;
 
     public RowBuffer(StoreReader store, ApplyBudget budget) {
+        this(store, budget, RowScratch.createEmpty(), new WriteSet());
+    }
+
+    /** @param writes empty */
+    public RowBuffer(StoreReader store, ApplyBudget budget, RowScratch scratch, WriteSet writes) {
+        this.scratch = scratch;
+        this.writes = writes;
         this.store = store;
         this.budget = budget;
+    }
+
+    /** Returns the space of the rows that editors open. They are valid until the next entry starts. */
+    public RowScratch getScratch() {
+        return scratch;
     }
 
     public ApplyBudget getBudget() {

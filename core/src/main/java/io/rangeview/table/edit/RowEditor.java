@@ -14,6 +14,7 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ElementStamps;
+import io.rangeview.table.row.RowImage;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class RowEditor implements ValueLoader {
     private final long leaderTimeMicros;
     private final byte @Nullable [] oldRecord;
     private final BaseRow oldRow;
-    private final List<Cell> cells;
+    private final RowImage cells;
     private final List<LoadedValue> largeValues = new ArrayList<>(0);
     private final List<ElementEditor> elementEditors = new ArrayList<>(0);
     private boolean isStatic;
@@ -63,14 +64,15 @@ public final class RowEditor implements ValueLoader {
         this.key = key;
         this.leaderTimeMicros = leaderTimeMicros;
         this.oldRecord = buffer.getRecord(key);
-        this.oldRow = BaseRow.decode(oldRecord);
+        this.oldRow = BaseRow.decode(oldRecord, buffer.getScratch());
         chargeBytes(MemoryCosts.estimateOpenRow(key, oldRecord, oldRow));
-        this.cells = new ArrayList<>(oldRow.cells());
+        this.cells = oldRow.cells().copyImage(buffer.getScratch());
         this.isStatic = oldRow.isStatic();
         this.liveness = oldRow.liveness();
         this.deletion = oldRow.deletion();
         if (table.getDroppedColumnCount() > 0) {
-            cells.removeIf(cell -> cell.columnId() != LIVENESS_COLUMN_ID && table.findColumn(cell.columnId()) == null);
+            cells.removeCells(index -> cells.getColumnId(index) != LIVENESS_COLUMN_ID
+                    && table.findColumn(cells.getColumnId(index)) == null);
         }
         expireValues();
     }
@@ -204,19 +206,16 @@ public final class RowEditor implements ValueLoader {
         if (newRow != null) {
             return newRow;
         }
-        elementEditors.forEach(this::storeElements);
-        elementEditors.clear();
-        editedValueCount = largeValues.size();
-        boolean isLive = liveness != null;
-        for (int index = cells.size() - 1; index >= 0; index--) {
-            Cell cell = cells.get(index);
-            isLive |= cell.isValue();
-            if (cell.isTombstone() && cell.stamp().isExpired(leaderTimeMicros)) {
-                cells.remove(index);
-            }
+        while (!elementEditors.isEmpty()) {
+            storeElements(elementEditors.removeFirst());
         }
-        if (!isLive) {
-            cells.removeIf(cell -> cell.kind() == Cell.Kind.KEY);
+        editedValueCount = largeValues.size();
+        if (cells.hasTombstone()) {
+            cells.removeCells(index -> cells.getKind(index) == Cell.Kind.TOMBSTONE
+                    && cells.getStamp(index).isExpired(leaderTimeMicros));
+        }
+        if (liveness == null && !cells.hasValue()) {
+            cells.removeCells(index -> cells.getKind(index) == Cell.Kind.KEY);
         }
         boolean hasDeletion = deletion != null && !deletion.isExpired(leaderTimeMicros);
         newRow = BaseRow.create(isStatic, liveness, hasDeletion ? deletion : null, cells);
@@ -274,13 +273,13 @@ public final class RowEditor implements ValueLoader {
                 continue;
             }
             if (cell.elementStamps() == null) {
-                cells.set(index, Cell.ofTombstone(cell.columnId(), cell.stamp().toExpiryTombstone()));
+                cells.putCell(Cell.ofTombstone(cell.columnId(), cell.stamp().toExpiryTombstone()));
             } else {
                 openElements(cell);
             }
         }
         if (liveness != null && liveness.isExpired(leaderTimeMicros)) {
-            putCell(Cell.ofTombstone(LIVENESS_COLUMN_ID, liveness.toExpiryTombstone()));
+            cells.putCell(Cell.ofTombstone(LIVENESS_COLUMN_ID, liveness.toExpiryTombstone()));
             liveness = null;
         }
     }
@@ -289,8 +288,8 @@ public final class RowEditor implements ValueLoader {
     private void addKeyCells(List<Column> columns, List<byte[]> values) {
         for (int index = 0; index < values.size(); index++) {
             int columnId = columns.get(index).id();
-            if (Cell.find(cells, columnId) == null) {
-                putCell(Cell.ofKey(columnId, values.get(index)));
+            if (cells.findIndex(columnId) < 0) {
+                cells.putCell(Cell.ofKey(columnId, values.get(index)));
             }
         }
     }
@@ -310,7 +309,7 @@ public final class RowEditor implements ValueLoader {
             if (!order.overridesTombstone(tombstone.stamp(), valueStamp)) {
                 return;
             }
-            cells.removeLast();
+            removeCell(LIVENESS_COLUMN_ID);
         }
         if (liveness == null || order.overridesLiveness(liveness, valueStamp)) {
             liveness = valueStamp;
@@ -323,7 +322,7 @@ public final class RowEditor implements ValueLoader {
         if (stored == null
                 || order.overridesCell(
                         stored.stamp(), () -> stored.isTombstone() ? null : loadValue(stored), value, valueStamp)) {
-            putCell(createCell(
+            cells.putCell(createCell(
                     assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
         }
     }
@@ -339,7 +338,7 @@ public final class RowEditor implements ValueLoader {
         if (table.findColumn(increment.columnId()) != null && !isDeletedByThisWrite) {
             long oldValue = stored == null || stored.isTombstone() ? 0 : decodeCounter(stored);
             long newValue = oldValue + Values.decodeInteger(Objects.requireNonNull(increment.value()));
-            putCell(Cell.ofValue(increment.columnId(), Values.encodeBigint(newValue), valueStamp));
+            cells.putCell(Cell.ofValue(increment.columnId(), Values.encodeBigint(newValue), valueStamp));
         }
     }
 
@@ -367,14 +366,15 @@ public final class RowEditor implements ValueLoader {
         if (order.overrides(liveness)) {
             liveness = null;
         }
-        for (Cell cell : cells) {
-            if (cell.elementStamps() != null) {
-                openElements(cell);
+        for (int index = 0; cells.hasElementStamps() && index < cells.size(); index++) {
+            if (cells.getElementStamps(index) != null) {
+                openElements(cells.get(index));
             }
         }
         elementEditors.forEach(editor -> editor.removeElements(order));
-        cells.removeIf(
-                cell -> cell.kind() != Cell.Kind.KEY && cell.elementStamps() == null && order.overrides(cell.stamp()));
+        cells.removeCells(index -> cells.getKind(index) != Cell.Kind.KEY
+                && cells.getElementStamps(index) == null
+                && order.overrides(cells.getStamp(index)));
     }
 
     private void openElements(Cell cell) {
@@ -411,10 +411,10 @@ public final class RowEditor implements ValueLoader {
     private void storeElements(ElementEditor editor) {
         ElementEditor.Result result = editor.buildResult();
         if (result == null) {
-            cells.removeIf(cell -> cell.columnId() == editor.getColumnId());
+            removeCell(editor.getColumnId());
         } else {
             chargeBytes(result.value() == null ? 0 : result.value().length);
-            putCell(createCell(
+            cells.putCell(createCell(
                             editor.getColumnId(),
                             result.value(),
                             result.stamps().createSummary())
@@ -422,16 +422,8 @@ public final class RowEditor implements ValueLoader {
         }
     }
 
-    private void putCell(Cell cell) {
-        int index = cells.size();
-        while (index > 0 && cells.get(index - 1).columnId() >= cell.columnId()) {
-            index--;
-        }
-        if (index < cells.size() && cells.get(index).columnId() == cell.columnId()) {
-            cells.set(index, cell);
-        } else {
-            cells.add(index, cell);
-        }
+    private void removeCell(int columnId) {
+        cells.removeCells(index -> cells.getColumnId(index) == columnId);
     }
 
     /** Omits the updates of dropped columns. */

@@ -3,9 +3,7 @@ package io.rangeview.table.row;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,32 +28,25 @@ public record BaseRow(
         boolean isStatic,
         @Nullable Stamp liveness,
         @Nullable Stamp deletion,
-        List<Cell> cells,
+        RowImage cells,
         @Nullable RowExpiry expiry) {
-    public static final BaseRow ABSENT = new BaseRow(false, null, null, List.of(), null);
+    public static final BaseRow ABSENT = new BaseRow(false, null, null, RowImage.copyOf(List.of()), null);
+
+    private static final int ESTIMATED_EXPIRY_BYTES_PER_CELL = 12;
 
     public static BaseRow create(
             boolean isStatic, @Nullable Stamp liveness, @Nullable Stamp deletion, List<Cell> cells) {
-        return new BaseRow(isStatic, liveness, deletion, cells, RowExpiry.ofBaseRow(liveness, cells));
+        RowImage image = cells instanceof RowImage given ? given : RowImage.copyOf(cells);
+        return new BaseRow(isStatic, liveness, deletion, image, RowExpiry.ofBaseRow(liveness, image));
     }
 
     public boolean isLive() {
-        for (int index = 0; index < cells.size(); index++) {
-            if (!cells.get(index).isTombstone()) {
-                return true;
-            }
-        }
-        return false;
+        return cells.hasLiveCell();
     }
 
     /** Returns the total length of the values, large ones included, and of the stamps of their elements. */
     public long getValueBytes() {
-        long byteCount = 0;
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            byteCount += cell.getValueLength() + (cell.elementStamps() == null ? 0 : cell.elementStamps().length);
-        }
-        return byteCount;
+        return cells.getValueBytes();
     }
 
     /** Returns when the first value, or the row, expires; 0 for never. */
@@ -81,67 +72,61 @@ public record BaseRow(
     /** Returns the ids of the columns, key columns included, whose value differs from that in {@code oldRow}. */
     public BitSet findChangedColumns(BaseRow oldRow) {
         BitSet columnIds = new BitSet();
-        List<Cell> oldCells = oldRow.cells;
+        RowImage oldCells = oldRow.cells;
         int oldIndex = 0;
         for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            while (oldIndex < oldCells.size() && oldCells.get(oldIndex).columnId() < cell.columnId()) {
-                markIfLive(oldCells.get(oldIndex++), columnIds);
+            int columnId = cells.getColumnId(index);
+            while (oldIndex < oldCells.size() && oldCells.getColumnId(oldIndex) < columnId) {
+                markIfLive(oldCells, oldIndex++, columnIds);
             }
-            Cell oldCell = oldIndex < oldCells.size() && oldCells.get(oldIndex).columnId() == cell.columnId()
-                    ? oldCells.get(oldIndex++)
-                    : null;
-            if (oldCell == null) {
-                markIfLive(cell, columnIds);
-            } else if (oldCell.kind() != cell.kind() || !cell.hasPayloadOf(oldCell)) {
-                columnIds.set(cell.columnId());
+            if (oldIndex == oldCells.size() || oldCells.getColumnId(oldIndex) != columnId) {
+                markIfLive(cells, index, columnIds);
+            } else if (!cells.hasEqualContent(index, oldCells, oldIndex++)) {
+                columnIds.set(columnId);
             }
         }
         while (oldIndex < oldCells.size()) {
-            markIfLive(oldCells.get(oldIndex++), columnIds);
+            markIfLive(oldCells, oldIndex++, columnIds);
         }
         return columnIds;
     }
 
     /** Returns the record, or null if the row holds nothing. */
     public byte @Nullable [] encode() {
-        return encode(new ByteWriter());
+        return encode(RowScratch.createEmpty());
     }
 
-    /** As {@link #encode()}, with the empty writer {@code stamps} as temporary space. */
-    public byte @Nullable [] encode(ByteWriter stamps) {
+    public byte @Nullable [] encode(RowScratch scratch) {
         if (deletion == null && cells.isEmpty()) {
             return null;
         }
-        writeStamps(stamps);
-        CellSection section = new CellSection(isStatic, expiry, cells);
-        ByteWriter writer = new ByteWriter(section.estimateSize() + stamps.getLength());
-        section.writeTo(writer);
+        ByteWriter stamps = scratch.getBuffer().createWriter();
+        writeStamps(scratch.takeStampWriter(), stamps);
+        int expiryBytes = expiry == null ? 0 : ESTIMATED_EXPIRY_BYTES_PER_CELL * (cells.size() + 1);
+        ByteWriter writer = new ByteWriter(cells.estimateSectionBytes(false) + expiryBytes + stamps.getLength());
+        cells.writeSection(isStatic, expiry, null, false, writer);
         return writer.writeRaw(stamps.getArray(), 0, stamps.getLength()).finishArray();
     }
 
-    private void writeStamps(ByteWriter writer) {
-        StampTable stamps = new StampTable();
+    private void writeStamps(StampWriter stamps, ByteWriter writer) {
         stamps.writeStamp(liveness, writer);
         stamps.writeStamp(deletion, writer);
-        int tombstoneCount = 0;
         for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (cell.isTombstone()) {
-                tombstoneCount++;
-            } else {
-                stamps.writeStamp(cell.isValue() ? cell.stamp() : null, writer);
+            Cell.Kind kind = cells.getKind(index);
+            if (kind == Cell.Kind.INLINE || kind == Cell.Kind.LARGE) {
+                cells.writeStamp(index, stamps, writer);
+            } else if (kind != Cell.Kind.TOMBSTONE) {
+                stamps.writeStamp(null, writer);
             }
         }
-        writer.writeVarLong(tombstoneCount);
-        for (int index = 0; tombstoneCount > 0 && index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (cell.isTombstone()) {
-                stamps.writeStamp(cell.stamp(), writer.writeVarLong(cell.columnId()));
+        writer.writeVarLong(cells.getTombstoneCount());
+        for (int index = 0; cells.hasTombstone() && index < cells.size(); index++) {
+            if (cells.getKind(index) == Cell.Kind.TOMBSTONE) {
+                cells.writeStamp(index, stamps, writer.writeVarLong(cells.getColumnId(index)));
             }
         }
-        for (int index = 0; index < cells.size(); index++) {
-            byte[] elementStamps = cells.get(index).elementStamps();
+        for (int index = 0; cells.hasElementStamps() && index < cells.size(); index++) {
+            byte[] elementStamps = cells.getElementStamps(index);
             if (elementStamps != null) {
                 writer.writeVarLong(index).writeBytes(elementStamps);
             }
@@ -149,6 +134,11 @@ public record BaseRow(
     }
 
     public static BaseRow decode(byte @Nullable [] record) {
+        return decode(record, null);
+    }
+
+    /** With {@code scratch}, the result is valid until {@link RowScratch#releaseTables}. */
+    public static BaseRow decode(byte @Nullable [] record, @Nullable RowScratch scratch) {
         if (record == null) {
             return ABSENT;
         }
@@ -161,18 +151,19 @@ public record BaseRow(
             CellSection.skipCell(reader);
         }
         StampTable stamps = new StampTable();
-        Stamp liveness = stamps.readNullableStamp(reader);
-        Stamp deletion = stamps.readNullableStamp(reader);
-        List<Cell> cells = new ArrayList<>(cellCount);
+        Stamp liveness = findStamp(record, stamps.readNullableOffset(reader));
+        Stamp deletion = findStamp(record, stamps.readNullableOffset(reader));
+        RowImage cells = new RowImage(
+                record, scratch == null ? new int[cellCount * RowImage.FIELD_COUNT] : scratch.takeTable(cellCount));
         for (int index = 0; index < cellCount; index++) {
-            cells.add(CellSection.readCell(cellReader, stamps.readNullableStamp(reader)));
+            int stampOffset = stamps.readNullableOffset(reader);
+            cells.readCell(cellReader, stampOffset == RowImage.NO_STAMP, stampOffset);
         }
-        int tombstoneCount = reader.readCount();
-        for (int index = 0; index < tombstoneCount; index++) {
-            cells.add(Cell.ofTombstone(reader.readVarInt(), stamps.readStamp(reader)));
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            cells.appendTombstone(reader.readVarInt(), stamps.readOffset(reader));
         }
-        if (tombstoneCount > 0) {
-            cells.sort(Comparator.comparingInt(Cell::columnId));
+        if (cells.hasTombstone()) {
+            cells.mergeTombstones();
         }
         while (reader.hasRemaining()) {
             readElementStamps(reader, cells);
@@ -185,21 +176,32 @@ public record BaseRow(
         if (record == null) {
             return ABSENT;
         }
-        CellSection section = CellSection.readFrom(new ByteReader(record));
-        return new BaseRow(section.isStatic(), null, null, section.cells(), section.expiry());
+        ByteReader reader = new ByteReader(record);
+        int header = reader.readVarInt();
+        RowExpiry expiry = CellSection.readExpiry(header, reader);
+        int cellCount = CellSection.checkCellCount(header, reader);
+        RowImage cells = new RowImage(record, new int[cellCount * RowImage.FIELD_COUNT]);
+        for (int index = 0; index < cellCount; index++) {
+            cells.readCell(reader, false, RowImage.NO_STAMP);
+        }
+        return new BaseRow(CellSection.isStatic(header), null, null, cells, expiry);
     }
 
-    private static void markIfLive(Cell cell, BitSet columnIds) {
-        if (!cell.isTombstone()) {
-            columnIds.set(cell.columnId());
+    private static @Nullable Stamp findStamp(byte[] record, int stampOffset) {
+        return stampOffset == RowImage.NO_STAMP ? null : Stamp.readAt(record, stampOffset);
+    }
+
+    private static void markIfLive(RowImage image, int index, BitSet columnIds) {
+        if (image.getKind(index) != Cell.Kind.TOMBSTONE) {
+            columnIds.set(image.getColumnId(index));
         }
     }
 
-    private static void readElementStamps(ByteReader reader, List<Cell> cells) {
+    private static void readElementStamps(ByteReader reader, RowImage cells) {
         int index = reader.readVarInt();
         if (index >= cells.size()) {
             throw new DecodingException("cell index " + index + " must be below " + cells.size());
         }
-        cells.set(index, cells.get(index).withElementStamps(reader.readBytes()));
+        cells.replaceCell(index, cells.get(index).withElementStamps(reader.readBytes()));
     }
 }

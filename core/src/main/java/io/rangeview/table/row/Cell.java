@@ -71,16 +71,14 @@ public record Cell(
                 : Arrays.copyOfRange(array, payloadOffset, payloadOffset + payloadLength);
     }
 
-    @SuppressWarnings("ReferenceEquality") // The versions of a row share their unchanged cells.
     boolean hasPayloadOf(Cell other) {
-        return this == other
-                || Arrays.equals(
-                        array,
-                        payloadOffset,
-                        payloadOffset + payloadLength,
-                        other.array,
-                        other.payloadOffset,
-                        other.payloadOffset + other.payloadLength);
+        return Arrays.equals(
+                array,
+                payloadOffset,
+                payloadOffset + payloadLength,
+                other.array,
+                other.payloadOffset,
+                other.payloadOffset + other.payloadLength);
     }
 
     public boolean isLarge() {
@@ -113,11 +111,15 @@ public record Cell(
     }
 
     public int getValueLength() {
-        return isLarge() || isBaseReference() ? LargeCells.getValueLength(this) : payloadLength;
+        return isLarge() || isBaseReference() ? LargeCells.getValueLength(array, payloadOffset) : payloadLength;
     }
 
     /** Returns the cell of {@code columnId}, or null. {@code cells} are in ascending order, so no index exceeds its column id. */
     public static @Nullable Cell find(List<Cell> cells, int columnId) {
+        if (cells instanceof RowImage image) {
+            int index = image.findIndex(columnId);
+            return index < 0 ? null : image.get(index);
+        }
         for (int index = Math.min(columnId, cells.size() - 1); index >= 0; index--) {
             Cell cell = cells.get(index);
             if (cell.columnId <= columnId) {

@@ -30,7 +30,6 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
     private static final int EXPIRY_FLAG = 1;
     private static final int STATIC_FLAG = 2;
     private static final int FLAG_BITS = 2;
-    private static final int ESTIMATED_EXPIRY_BYTES_PER_CELL = 12;
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -38,34 +37,26 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         for (int index = 0; index < cells.size(); index++) {
             liveCellCount += cells.get(index).isTombstone() ? 0 : 1;
         }
+        writeHeader(liveCellCount, isStatic, expiry, writer);
+        for (int index = 0; index < cells.size(); index++) {
+            if (!cells.get(index).isTombstone()) {
+                writeCell(cells.get(index), writer);
+            }
+        }
+    }
+
+    /** Writes all that precedes the cells. */
+    static void writeHeader(int liveCellCount, boolean isStatic, @Nullable RowExpiry expiry, ByteWriter writer) {
         int flags = (isStatic && liveCellCount > 0 ? STATIC_FLAG : 0) | (expiry == null ? 0 : EXPIRY_FLAG);
         writer.writeVarLong(liveCellCount << FLAG_BITS | flags);
         if (expiry != null) {
             writer.writeVarLong(expiry.getFirstHiddenSeconds()).writeBytes(expiry.toBytes());
         }
-        int index = 0;
-        while (index < cells.size()) {
-            Cell cell = cells.get(index++);
-            if (!cell.isTombstone()) {
-                int endOffset = cell.payloadOffset() + cell.payloadLength();
-                while (index < cells.size() && isEncodedAt(cells.get(index), cell.array(), endOffset)) {
-                    endOffset =
-                            cells.get(index).payloadOffset() + cells.get(index).payloadLength();
-                    index++;
-                }
-                writer.writeVarLong(cell.columnId()).writeVarLong(computeCellHeader(cell));
-                writer.writeRaw(cell.array(), cell.payloadOffset(), endOffset - cell.payloadOffset());
-            }
-        }
     }
 
-    /** Returns true only if {@code record} has the encoding of {@code cell} at {@code offset}, so that one copy covers it and its predecessor. */
-    @SuppressWarnings("ReferenceEquality") // Decoded cells share their record.
-    private static boolean isEncodedAt(Cell cell, byte[] record, int offset) {
-        return cell.array() == record
-                && cell.payloadOffset() == offset + 2
-                && record[offset] == cell.columnId()
-                && record[offset + 1] == computeCellHeader(cell);
+    static void writeCell(Cell cell, ByteWriter writer) {
+        writer.writeVarLong(cell.columnId()).writeVarLong(computeCellHeader(cell));
+        writer.writeRaw(cell.array(), cell.payloadOffset(), cell.payloadLength());
     }
 
     private static long computeCellHeader(Cell cell) {
@@ -78,7 +69,7 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         int cellCount = checkCellCount(header, reader);
         List<Cell> cells = new ArrayList<>(cellCount);
         for (int index = 0; index < cellCount; index++) {
-            cells.add(readCell(reader, Stamp.NONE));
+            cells.add(readCell(reader));
         }
         return new CellSection(isStatic(header), expiry, cells);
     }
@@ -154,20 +145,13 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
                 : Cell.Kind.LARGE;
     }
 
-    /** Returns the encoded size: exact unless something expires. */
-    int estimateSize() {
-        int size = 0;
-        int liveCellCount = 0;
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (!cell.isTombstone()) {
-                int length = cell.payloadLength();
-                size += ByteWriter.getVarLongSize(cell.columnId()) + ByteWriter.getVarLongSize(length * 2L) + length;
-                liveCellCount++;
-            }
-        }
-        int expirySize = expiry == null ? 0 : ESTIMATED_EXPIRY_BYTES_PER_CELL * (liveCellCount + 1);
-        return ByteWriter.getVarLongSize(liveCellCount << FLAG_BITS) + expirySize + size;
+    /** Returns the length of the header, without an expiry. */
+    static int getHeaderBytes(int liveCellCount) {
+        return ByteWriter.getVarLongSize(liveCellCount << FLAG_BITS);
+    }
+
+    static int getCellBytes(int columnId, int payloadLength) {
+        return ByteWriter.getVarLongSize(columnId) + ByteWriter.getVarLongSize(payloadLength * 2L) + payloadLength;
     }
 
     static void skipCell(ByteReader reader) {
@@ -175,24 +159,22 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         reader.skip(getPayloadLength(reader.readVarInt()));
     }
 
-    /** Reads one cell and gives it {@code stamp}. Without a stamp it is a key cell. */
-    static Cell readCell(ByteReader reader, @Nullable Stamp stamp) {
-        int columnId = reader.readVarInt();
-        int cellHeader = reader.readVarInt();
-        if (getKind(cellHeader) == Cell.Kind.LARGE && !LargeCells.isReferenceLength(getPayloadLength(cellHeader))) {
+    /** As {@link #getKind}, and refuses a reference of an impossible length. */
+    static Cell.Kind checkKind(int columnId, int cellHeader) {
+        Cell.Kind kind = getKind(cellHeader);
+        if (kind == Cell.Kind.LARGE && !LargeCells.isReferenceLength(getPayloadLength(cellHeader))) {
             throw new DecodingException(
                     "the reference of large cell " + columnId + " must have " + LargeCells.SHORT_REFERENCE_BYTES
                             + " or " + LargeCells.REFERENCE_BYTES + " bytes, got " + getPayloadLength(cellHeader));
         }
+        return kind;
+    }
+
+    private static Cell readCell(ByteReader reader) {
+        int columnId = reader.readVarInt();
+        int cellHeader = reader.readVarInt();
+        Cell.Kind kind = checkKind(columnId, cellHeader);
         int length = getPayloadLength(cellHeader);
-        Cell.Kind kind = stamp == null ? Cell.Kind.KEY : getKind(cellHeader);
-        return new Cell(
-                columnId,
-                kind,
-                reader.getArray(),
-                reader.skip(length),
-                length,
-                stamp == null ? Stamp.NONE : stamp,
-                null);
+        return new Cell(columnId, kind, reader.getArray(), reader.skip(length), length, Stamp.NONE, null);
     }
 }

@@ -64,7 +64,7 @@ public record ElementStamps(
 
     @Override
     public void writeTo(ByteWriter writer) {
-        StampTable stamps = new StampTable();
+        StampWriter stamps = new StampWriter();
         stamps.writeStamp(deletion, writer.writeEnum(layout));
         writer.writeVarLong(valueStamps.size());
         for (Stamp stamp : valueStamps) {
@@ -103,7 +103,7 @@ public record ElementStamps(
 
     private static byte[] encodeValueStamps(byte[] bytes) {
         ByteWriter writer = new ByteWriter();
-        StampTable stamps = new StampTable();
+        StampWriter stamps = new StampWriter();
         visitValueStamps(bytes, stamp -> stamps.writeStamp(stamp, writer));
         return writer.finishArray();
     }

@@ -26,11 +26,12 @@ public final class Hashes {
 
     /** Returns a row's term in a digest, or 0 for no row. The record includes the hashes of its large cells. */
     public static long hashRow(byte[] key, byte @Nullable [] record) {
-        return record == null ? 0 : hashRow(key, hashBytes(record));
+        return record == null ? 0 : hashRow(hashBytes(key), hashBytes(record));
     }
 
-    static long hashRow(byte[] key, long recordHash) {
-        return combine(hashBytes(key), recordHash);
+    /** As {@link #hashRow(byte[], byte[])}, from the results of {@link #hashBytes}. */
+    public static long hashRow(long keyHash, long recordHash) {
+        return combine(keyHash, recordHash);
     }
 
     public static long combine(long first, long second) {

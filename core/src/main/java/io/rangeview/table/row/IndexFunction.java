@@ -1,6 +1,7 @@
 package io.rangeview.table.row;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.CqlType;
@@ -67,7 +68,7 @@ public final class IndexFunction {
     }
 
     List<ViewRow> deriveEntries(byte[] baseKey, BaseRow row, ValueLoader loader) {
-        ViewRecord record = createRecord(baseKey);
+        byte[] record = createRecord(baseKey);
         List<ViewRow> entries = new ArrayList<>(1);
         for (long termHash : deriveTermHashes(row, loader)) {
             entries.add(new ViewRow(deriveKey(termHash, baseKey), record));
@@ -80,7 +81,7 @@ public final class IndexFunction {
             byte[] baseKey, BaseRow oldRow, BaseRow newRow, ValueLoader loader, ChangeVisitor visitor) {
         long[] oldHashes = deriveTermHashes(oldRow, loader);
         long[] newHashes = deriveTermHashes(newRow, loader);
-        ViewRecord record = createRecord(baseKey);
+        byte[] record = createRecord(baseKey);
         for (long termHash : oldHashes) {
             if (Arrays.binarySearch(newHashes, termHash) < 0) {
                 visitor.visitChange(termHash, new ViewRow(deriveKey(termHash, baseKey), record), false);
@@ -129,8 +130,10 @@ public final class IndexFunction {
                 .toArray();
     }
 
-    private static ViewRecord createRecord(byte[] baseKey) {
+    private static byte[] createRecord(byte[] baseKey) {
         List<Cell> cells = List.of(Cell.ofKey(IndexKeys.BASE_KEY_COLUMN_ID, IndexKeys.encodeCell(baseKey)));
-        return new ViewRecord(new CellSection(false, null, cells), RowKeys.getToken(baseKey), null);
+        ByteWriter writer = new ByteWriter(baseKey.length + Long.BYTES);
+        ViewRow.writeRecord(new CellSection(false, null, cells), RowKeys.getToken(baseKey), writer);
+        return writer.finishArray();
     }
 }

@@ -68,12 +68,9 @@ public final class LargeCells {
         return new ByteReader(reference.array(), reference.payloadOffset(), reference.payloadLength()).readLong();
     }
 
-    static int getValueLength(Cell reference) {
-        return new ByteReader(
-                        reference.array(),
-                        reference.payloadOffset() + Long.BYTES,
-                        reference.payloadLength() - Long.BYTES)
-                .readInt();
+    /** Returns the length of the value whose reference starts at {@code offset}. */
+    static int getValueLength(byte[] array, int offset) {
+        return ByteReader.getInt(array, offset + Long.BYTES);
     }
 
     /** Returns whether {@code value}, which was stored with the large {@code cell}, is intact. */

@@ -41,7 +41,7 @@ public record ListEdit(Stamp stamp, int flags, int hash, long barrierMicros, Lis
         return new ListEdit(stamp, newFlags, hash, barrierMicros, removedHashes);
     }
 
-    void writeTo(StampTable stamps, ByteWriter writer) {
+    void writeTo(StampWriter stamps, ByteWriter writer) {
         stamps.writeStamp(stamp, writer);
         writer.writeByte(flags).writeInt(hash);
         if (hasAnyFlag(USES_INDEX)) {

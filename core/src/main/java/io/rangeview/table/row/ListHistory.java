@@ -27,7 +27,7 @@ public record ListHistory(int prependedCount, List<Insertion> insertions, List<L
         return prependedCount == 0 && insertions.isEmpty() && edits.isEmpty();
     }
 
-    void writeTo(StampTable stamps, ByteWriter writer) {
+    void writeTo(StampWriter stamps, ByteWriter writer) {
         writer.writeVarLong(prependedCount);
         writer.writeList(
                 insertions,

@@ -75,10 +75,10 @@ public final class OmittedRow {
         return writer.writeRaw(baseKey).toByteArray();
     }
 
-    static ViewRow createRow(byte[] key, List<Cell> baseKeyCells, @Nullable RowExpiry expiry, long baseToken) {
+    static void writeRecord(List<Cell> baseKeyCells, @Nullable RowExpiry expiry, long baseToken, ByteWriter writer) {
         byte[] payload = new CellSection(false, null, baseKeyCells).toBytes();
         List<Cell> cells = List.of(new Cell(0, Cell.Kind.INLINE, payload, Stamp.NONE));
-        return ViewRow.create(key, new CellSection(true, expiry, cells), baseToken);
+        ViewRow.writeRecord(new CellSection(true, expiry, cells), baseToken, writer);
     }
 
     private static boolean isOversized(byte[] value) {

@@ -35,10 +35,13 @@ public final class RowExpiry implements Encodable {
     }
 
     /** Returns the expiry of a base row, which lives as long as its liveness marker or any of its values. */
-    static @Nullable RowExpiry ofBaseRow(@Nullable Stamp liveness, List<Cell> rowCells) {
+    static @Nullable RowExpiry ofBaseRow(@Nullable Stamp liveness, RowImage rowCells) {
         boolean isPermanent = liveness != null && liveness.expiresAtSeconds() == 0;
         long lastSeconds = liveness == null ? 0 : liveness.expiresAtSeconds();
         List<CellExpiry> cells = List.of();
+        if (lastSeconds == 0 && !rowCells.hasExpiringValue()) {
+            return null;
+        }
         for (Cell cell : rowCells) {
             if (!cell.isValue()) {
                 continue;

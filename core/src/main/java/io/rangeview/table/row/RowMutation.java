@@ -84,7 +84,8 @@ public record RowMutation(
 
     /** As {@link #createReplacement}, for a view row. */
     public static RowMutation createPut(ViewRow row, List<Integer> oldLargeColumnIds, ValueLoader loader) {
-        return createReplacement(row.key(), row.record(), oldLargeColumnIds, row.cells(), loader);
+        return createReplacement(
+                row.key(), row.record(), oldLargeColumnIds, ViewRow.listLargeCells(row.record()), loader);
     }
 
     /** Returns the {@link #getRowId} of the view rows of the base row at {@code baseKey}. */

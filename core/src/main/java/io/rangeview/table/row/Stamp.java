@@ -20,6 +20,8 @@ public record Stamp(long micros, long origin, long expiresAtSeconds, boolean isO
     /** How long a deletion or an expired value still beats a write with a lower timestamp. */
     public static final long TOMBSTONE_LIFETIME_SECONDS = TimeUnit.DAYS.toSeconds(10);
 
+    private static final int EXPIRY_OFFSET = 2 * Long.BYTES;
+
     public boolean isExpired(long leaderTimeMicros) {
         return expiresAtSeconds != 0 && expiresAtSeconds <= TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
     }
@@ -36,7 +38,35 @@ public record Stamp(long micros, long origin, long expiresAtSeconds, boolean isO
 
     @Override
     public void writeTo(ByteWriter writer) {
+        writeFields(micros, origin, expiresAtSeconds, writer);
+    }
+
+    static void writeFields(long micros, long origin, long expiresAtSeconds, ByteWriter writer) {
         writer.writeLong(micros).writeLong(origin).writeVarLong(expiresAtSeconds);
+    }
+
+    /** Advances {@code reader} past a stamp, and returns its offset. */
+    static int skipStamp(ByteReader reader) {
+        int offset = reader.skip(EXPIRY_OFFSET);
+        reader.readVarLong();
+        return offset;
+    }
+
+    /** Decodes the stamp at a result of {@link #skipStamp}. */
+    static Stamp readAt(byte[] record, int offset) {
+        return new Stamp(
+                ByteReader.getLong(record, offset),
+                ByteReader.getLong(record, offset + Long.BYTES),
+                hasExpiryAt(record, offset) ? readExpiryAt(record, offset) : 0,
+                false);
+    }
+
+    static boolean hasExpiryAt(byte[] record, int offset) {
+        return record[offset + EXPIRY_OFFSET] != 0;
+    }
+
+    private static long readExpiryAt(byte[] record, int offset) {
+        return new ByteReader(record, offset + EXPIRY_OFFSET, record.length - offset - EXPIRY_OFFSET).readVarLong();
     }
 
     public static Stamp readFrom(ByteReader reader) {

@@ -11,7 +11,6 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewBuckets;
 import io.rangeview.schema.ViewDefinition;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class ViewFunction {
 
     private final Table view;
     private final ViewDefinition definition;
-    private final BitSet selectedColumnIds = new BitSet();
+    private final ViewPlan plan;
     private final BitSet keyColumnIds = new BitSet();
     private final BitSet baseKeyColumnIds = new BitSet();
     private final ViewFilter filter;
@@ -54,7 +53,7 @@ public final class ViewFunction {
         this.definition = requireNonNull(view.view());
         this.buckets = ViewBuckets.findBuckets(view);
         this.indexFunction = view.isIndex() ? new IndexFunction(baseTable, view) : null;
-        view.getColumns().forEach(column -> selectedColumnIds.set(column.id()));
+        this.plan = new ViewPlan(view);
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
@@ -111,7 +110,7 @@ public final class ViewFunction {
     }
 
     public boolean isSelectedColumn(int columnId) {
-        return definition.includesAllColumns() || selectedColumnIds.get(columnId);
+        return plan.isSelectedColumn(columnId);
     }
 
     public boolean isKeyColumn(int columnId) {
@@ -144,90 +143,95 @@ public final class ViewFunction {
 
     /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
-        return deriveRow(new ViewInput(baseKey, row, loader));
-    }
-
-    /** Returns the view row of {@code input}, or null if it has none. */
-    public @Nullable ViewRow deriveRow(ViewInput input) {
-        byte[] baseKey = input.baseKey;
-        BaseRow row = input.row;
-        ValueLoader loader = input.loader;
-        List<byte[]> partitionKey = loadKeyValues(view.partitionKey(), row, loader);
-        List<byte[]> clustering = partitionKey == null ? null : loadKeyValues(view.clusteringKey(), row, loader);
-        if (partitionKey == null || clustering == null || !matchesFilter(row, loader)) {
+        ViewInput input = new ViewInput(baseKey, row, loader);
+        byte[] key = deriveKey(input);
+        if (key == null) {
             return null;
         }
-        partitionKey = toCanonicalKey(partitionKey);
-        if (hasOversizedKey(row)) {
-            return view.hasCurrentFormat() ? createOmittedRow(partitionKey, clustering, baseKey, row, loader) : null;
+        deriveRecord(input);
+        return input.copyRow(key);
+    }
+
+    /** Returns the key of the view row of {@code input}, or null if it has none. */
+    public byte @Nullable [] deriveKey(ViewInput input) {
+        BaseRow row = input.row;
+        if (!plan.hasKeyCells(row.cells()) || !matchesFilter(row, input.loader)) {
+            return null;
         }
-        return createRow(encodeStoredKey(partitionKey, clustering, baseKey), input);
+        boolean isOversized = hasOversizedKey(row);
+        return isOversized && !view.hasCurrentFormat() ? null : encodeKey(row.cells(), isOversized, input);
+    }
+
+    /** Makes {@code input}, for which {@link #deriveKey} returns a key, hold the record of its view row. */
+    public void deriveRecord(ViewInput input) {
+        BaseRow row = input.row;
+        if (hasOversizedKey(row)) {
+            OmittedRow.writeRecord(
+                    row.cells().stream()
+                            .filter(cell -> baseKeyColumnIds.get(cell.columnId()))
+                            .toList(),
+                    filter.deriveExpiry(row, _ -> false, input.loader),
+                    RowKeys.getToken(input.baseKey),
+                    input.startRecord());
+        } else if (!input.hasRecordFor(plan)) {
+            input.encodeRecord(
+                    plan, row.expiry() == null ? null : filter.deriveExpiry(row, this::isSelectedColumn, input.loader));
+        }
     }
 
     /** Returns the key of the view row, which may be an {@link OmittedRow}, of a base row with these values of the key columns. */
     public byte[] deriveKey(byte[] baseKey, Map<Integer, byte[]> valuesByColumnId) {
-        List<byte[]> values = view.getPrimaryKey().stream()
-                .map(column -> requireNonNull(valuesByColumnId.get(column.id())))
-                .toList();
-        List<byte[]> partitionKey =
-                toCanonicalKey(values.subList(0, view.partitionKey().size()));
-        List<byte[]> clustering = values.subList(partitionKey.size(), values.size());
+        RowImage cells = RowImage.copyOf(keyColumnIds.stream()
+                .mapToObj(columnId -> Cell.ofKey(columnId, requireNonNull(valuesByColumnId.get(columnId))))
+                .toList());
         boolean isOversized = valuesByColumnId.entrySet().stream()
                 .anyMatch(cell -> isKeyColumn(cell.getKey())
                         && !baseKeyColumnIds.get(cell.getKey())
                         && cell.getValue().length > MAX_KEY_VALUE_BYTES);
-        return isOversized
-                ? toStoredKey(OmittedRow.encodeKey(view, partitionKey, clustering, baseKey), baseKey)
-                : encodeStoredKey(partitionKey, clustering, baseKey);
+        return encodeKey(cells, isOversized, new ViewInput(baseKey, BaseRow.ABSENT, Cell::payload));
     }
 
-    private byte[] encodeStoredKey(List<byte[]> partitionKey, List<byte[]> clustering, byte[] baseKey) {
-        byte[] key = encodeKey(partitionKey, clustering);
-        if (needsKeySuffix) {
-            key = new ByteWriter()
-                    .writeRaw(key)
-                    .writeRaw(RowKeys.getPartitionPrefix(baseKey))
-                    .toByteArray();
+    private byte[] encodeKey(RowImage cells, boolean isOversized, ViewInput input) {
+        byte[] key;
+        if (isOversized) {
+            List<byte[]> partitionKey = plan.loadPartitionKey(cells, input.loader);
+            key = OmittedRow.encodeKey(view, partitionKey, plan.loadClustering(cells, input.loader), input.baseKey);
+        } else {
+            ByteWriter writer = plan.writeKey(cells, input.loader, input.keyBuffer);
+            if (needsKeySuffix) {
+                writer.writeRaw(input.baseKey, 0, RowKeys.getPartitionPrefixLength(input.baseKey));
+            }
+            key = writer.toByteArray();
         }
-        return toStoredKey(key, baseKey);
+        return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(input.baseKey));
     }
 
     /**
-     * Returns what {@link #deriveRow} would, from the view row of an earlier version of {@code input}.
+     * Returns what {@link #deriveKey} would, from its result for an earlier version of {@code input}.
      *
      * @param changedColumnIds includes each column whose value differs between the versions
      */
-    public @Nullable ViewRow deriveNextRow(@Nullable ViewRow oldViewRow, BitSet changedColumnIds, ViewInput input) {
-        if (filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() || hasOversizedKey(input.row)) {
-            return deriveRow(input);
-        }
-        return oldViewRow == null ? null : createRow(oldViewRow.key(), input);
+    public byte @Nullable [] deriveNextKey(byte @Nullable [] oldKey, BitSet changedColumnIds, ViewInput input) {
+        return filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() ? deriveKey(input) : oldKey;
     }
 
     /** Returns whether the value of any of {@code columnIds} can change a view row. */
     public boolean dependsOnColumns(BitSet columnIds) {
-        return definition.includesAllColumns()
-                || columnIds.intersects(selectedColumnIds)
-                || filter.dependsOnColumns(columnIds);
+        return plan.selectsAnyColumn(columnIds) || filter.dependsOnColumns(columnIds);
     }
 
     /** Returns whether a value of {@code row} is too long for this view's key. */
     public boolean hasOversizedKey(BaseRow row) {
-        for (int index = 0; index < row.cells().size(); index++) {
-            Cell cell = row.cells().get(index);
-            if (cell.isLarge() && isKeyColumn(cell.columnId()) && cell.getValueLength() > MAX_KEY_VALUE_BYTES) {
-                return true;
-            }
-        }
-        return false;
+        return row.getValueBytes() > MAX_KEY_VALUE_BYTES
+                && keyColumnIds.stream()
+                        .mapToObj(columnId -> Cell.find(row.cells(), columnId))
+                        .anyMatch(
+                                cell -> cell != null && cell.isLarge() && cell.getValueLength() > MAX_KEY_VALUE_BYTES);
     }
 
     /** Returns a test of whether {@code row} satisfies the view's {@code WHERE} clause at a Unix time in seconds. */
     public LongPredicate deriveVisibility(BaseRow row, ValueLoader loader) {
-        boolean hasKey = keyColumnIds.stream()
-                .mapToObj(columnId -> Cell.find(row.cells(), columnId))
-                .allMatch(cell -> cell != null && !cell.isTombstone());
-        if (!hasKey || !matchesFilter(row, loader)) {
+        if (!plan.hasKeyCells(row.cells()) || !matchesFilter(row, loader)) {
             return _ -> false;
         }
         RowExpiry expiry = filter.deriveExpiry(row, _ -> false, loader);
@@ -242,83 +246,11 @@ public final class ViewFunction {
         }
     }
 
-    private List<byte[]> toCanonicalKey(List<byte[]> partitionKey) {
-        try {
-            return PartitionKeys.toCanonicalKey(view, partitionKey);
-        } catch (InvalidValueException exception) {
-            throw new DriftException(
-                    "a stored value of the view's partition key is invalid: " + exception.getMessage());
-        }
-    }
-
-    private byte[] toStoredKey(byte[] key, byte[] baseKey) {
-        return buckets == null ? key : buckets.toStoredKey(key, buckets.computeBucket(baseKey));
-    }
-
-    private ViewRow createOmittedRow(
-            List<byte[]> partitionKey, List<byte[]> clustering, byte[] baseKey, BaseRow row, ValueLoader loader) {
-        return OmittedRow.createRow(
-                toStoredKey(OmittedRow.encodeKey(view, partitionKey, clustering, baseKey), baseKey),
-                row.cells().stream()
-                        .filter(cell -> baseKeyColumnIds.get(cell.columnId()))
-                        .toList(),
-                filter.deriveExpiry(row, _ -> false, loader),
-                RowKeys.getToken(baseKey));
-    }
-
-    private ViewRow createRow(byte[] key, ViewInput input) {
-        return new ViewRow(key, input.deriveRecord(this));
-    }
-
-    /** Returns whether both views store the same cells of each base row that both contain. */
-    boolean hasSelectionOf(ViewFunction other) {
-        return definition.includesAllColumns() == other.definition.includesAllColumns()
-                && definition.referencesLargeCells() == other.definition.referencesLargeCells()
-                && selectedColumnIds.equals(other.selectedColumnIds);
-    }
-
-    ViewRecord createRecord(ViewInput input) {
-        BaseRow row = input.row;
-        List<Cell> cells = new ArrayList<>(row.cells().size());
-        for (int index = 0; index < row.cells().size(); index++) {
-            Cell cell = row.cells().get(index);
-            if (!cell.isTombstone() && isSelectedColumn(cell.columnId())) {
-                cells.add(cell.isLarge() && !copiesLargeCell(cell.columnId()) ? cell.toBaseReference() : cell);
-            }
-        }
-        RowExpiry expiry = filter.deriveExpiry(row, this::isSelectedColumn, input.loader);
-        return new ViewRecord(new CellSection(false, expiry, cells), RowKeys.getToken(input.baseKey), null);
-    }
-
-    /** Every written value was validated, so stored ones are validated again only to explain a failure. */
-    private byte[] encodeKey(List<byte[]> partitionKey, List<byte[]> clustering) {
-        try {
-            return RowKeys.encodeRowKey(view, partitionKey, clustering);
-        } catch (RuntimeException failure) {
-            for (int index = 0; index < clustering.size(); index++) {
-                validateStoredValue(view.clusteringKey().get(index), clustering.get(index));
-            }
-            throw failure;
-        }
-    }
-
     static void validateStoredValue(Column column, byte[] value) {
         try {
             column.type().validate(value);
         } catch (InvalidValueException exception) {
             throw new DriftException("stored column " + column.name() + " is invalid: " + exception.getMessage());
         }
-    }
-
-    private static @Nullable List<byte[]> loadKeyValues(List<Column> columns, BaseRow row, ValueLoader loader) {
-        List<byte[]> values = new ArrayList<>(columns.size());
-        for (int index = 0; index < columns.size(); index++) {
-            Cell cell = Cell.find(row.cells(), columns.get(index).id());
-            if (cell == null || cell.isTombstone()) {
-                return null;
-            }
-            values.add(loader.loadValue(cell));
-        }
-        return values;
     }
 }

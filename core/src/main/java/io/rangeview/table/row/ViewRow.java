@@ -1,12 +1,11 @@
 package io.rangeview.table.row;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
-import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +15,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewRow {
     private final byte[] key;
-    private final ViewRecord record;
+    private final byte[] record;
 
-    ViewRow(byte[] key, ViewRecord record) {
+    /** Null until they are needed. */
+    private @Nullable List<Cell> cells;
+
+    ViewRow(byte[] key, byte[] record) {
         this.key = key;
         this.record = record;
     }
 
     public static ViewRow create(byte[] key, List<Cell> cells, @Nullable RowExpiry expiry, long baseToken) {
-        return create(key, new CellSection(false, expiry, cells), baseToken);
+        ByteWriter writer = new ByteWriter();
+        writeRecord(new CellSection(false, expiry, cells), baseToken, writer);
+        return new ViewRow(key, writer.finishArray());
     }
 
-    static ViewRow create(byte[] key, CellSection section, long baseToken) {
-        return new ViewRow(key, new ViewRecord(section, baseToken, null));
+    static void writeRecord(CellSection section, long baseToken, ByteWriter writer) {
+        section.writeTo(writer);
+        writeBaseToken(baseToken, writer);
+    }
+
+    static void writeBaseToken(long baseToken, ByteWriter writer) {
+        writer.writeInt((int) (baseToken >> Integer.SIZE));
     }
 
     public static ViewRow decode(byte[] key, byte[] record) {
@@ -38,7 +47,9 @@ public final class ViewRow {
             throw new DecodingException(
                     "a view row must end with 4 bytes of its base token, got " + reader.getRemaining());
         }
-        return new ViewRow(key, new ViewRecord(section, getBaseToken(record), record));
+        ViewRow row = new ViewRow(key, record);
+        row.cells = section.cells();
+        return row;
     }
 
     /** Returns the large cells of {@code record}, without copying the other cells. */
@@ -79,11 +90,14 @@ public final class ViewRow {
     }
 
     public byte[] record() {
-        return record.getBytes();
+        return record;
     }
 
     public List<Cell> cells() {
-        return record.getCells();
+        if (cells == null) {
+            cells = CellSection.read(new ByteReader(record));
+        }
+        return cells;
     }
 
     public int getViewRange(RangeLayout layout) {
@@ -91,16 +105,6 @@ public final class ViewRow {
     }
 
     public long computeHash() {
-        return Hashes.hashRow(key, record.computeHash(null));
-    }
-
-    /** As {@link #computeHash()}, without allocating the record. */
-    public long computeHash(ScratchBuffer scratch) {
-        return Hashes.hashRow(key, record.computeHash(scratch));
-    }
-
-    /** Encodes this row's record, and that of {@code other} only if their hashes are equal. */
-    public boolean hasRecordOf(ViewRow other, ScratchBuffer scratch) {
-        return record.computeHash(null) == other.record.computeHash(scratch) && Arrays.equals(record(), other.record());
+        return Hashes.hashRow(key, record);
     }
 }

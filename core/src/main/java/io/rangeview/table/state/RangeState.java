@@ -3,7 +3,6 @@ package io.rangeview.table.state;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -51,10 +50,8 @@ public final class RangeState {
     /** The change log after the checkpoint cannot be trimmed. */
     private static final long CHECKPOINT_INTERVAL_BYTES = 4 << 20;
 
-    private static final int SCRATCH_BYTES = 2048;
-
     private final RangeKeyspace keyspace;
-    private final ScratchBuffer scratch = new ScratchBuffer(SCRATCH_BYTES);
+
     private final TableDigests tableDigests = new TableDigests();
     private final LargeColumns largeColumns = new LargeColumns();
     private final RecentWrites recentWrites = new RecentWrites();
@@ -218,11 +215,6 @@ public final class RangeState {
     public void useSchemaCache(SchemaCache cache) {
         schemaCache = cache;
         schema = extendSchema(cache.getRangeSchema(schema.getSchema()));
-    }
-
-    /** Returns temporary space for the thread that applies entries. */
-    public ScratchBuffer getScratch() {
-        return scratch;
     }
 
     /** Returns the cached ends of the image logs, by log id. They are not part of the checkpoint. */

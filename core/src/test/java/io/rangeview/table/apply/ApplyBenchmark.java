@@ -1,10 +1,13 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
+import io.rangeview.request.Attempt;
 import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.IssueTime;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteKind;
@@ -45,16 +48,20 @@ import java.util.stream.Stream;
  * it with the test class path.
  */
 final class ApplyBenchmark implements StoreReader {
-    private static final int RANGE_COUNT = 256;
+    private static final int RANGE_COUNT = 64;
     private static final int SESSION_COUNT = 6;
     private static final int ROW_COUNT = 50_000;
     private static final int WRITES_PER_ROUND = 200_000;
-    private static final int ROUND_COUNT = 12;
-    private static final int COLUMN_COUNT = 10;
-    private static final int VALUE_BYTES = 30;
+    private static final int ROUND_COUNT = 10;
+    private static final int WRITER_COUNT = 4;
+
+    /** By column id, as in the benchmark's profile {@code projected}. The views omit the last. */
+    private static final int[] VALUE_BYTES = {8, 4, 4, 4, 16, 8, 32, 104, 120, 6400};
+
+    private static final int COLUMN_COUNT = VALUE_BYTES.length;
     private static final int DRIVER = 1;
     private static final int DEPOT = 2;
-    private static final int STATUS = 3;
+    private static final int STATUS = 4;
 
     private final RangeLayout layout = new RangeLayout(RANGE_COUNT);
     private final Map<ByteBuffer, byte[]> records = new HashMap<>();
@@ -63,6 +70,9 @@ final class ApplyBenchmark implements StoreReader {
     private final SplittableRandom random = new SplittableRandom(1);
     private final FaultInjector faults = new FaultInjector();
     private final Counters counters = new Counters();
+    private final ApplyScratch scratch = ApplyScratch.createReusable();
+    private final WriteSet writes = new WriteSet();
+    private final ByteSlice slice = new ByteSlice();
     private long nowMicros = TestRange.NOW_MICROS;
 
     private record Proposal(int range, byte[] command) {}
@@ -117,13 +127,19 @@ final class ApplyBenchmark implements StoreReader {
     private Proposal createUpdate(long row, int[] columnIds) {
         List<RowOperation.Assignment> assignments = new ArrayList<>();
         for (int columnId : columnIds) {
-            byte[] value = new byte[VALUE_BYTES];
+            byte[] value = new byte[VALUE_BYTES[columnId]];
             random.nextBytes(value);
             assignments.add(new RowOperation.Assignment(columnId, value));
         }
         List<byte[]> key = List.of(Values.encodeBigint(row));
         List<RowOperation> operations = List.of(new RowOperation.Upsert(List.of(), false, assignments));
-        PartitionWrite write = new PartitionWrite(1, 1, key, operations, WriteTimestamp.ofDriver(++nowMicros, 1), true);
+        long writerId = 1 + row % WRITER_COUNT;
+        nowMicros += 20;
+        WriteTimestamp timestamp = WriteTimestamp.ofDriver(nowMicros, writerId)
+                .withIssueTime(new IssueTime(nowMicros, IssueTime.MIN_UNCERTAINTY_MICROS))
+                .withAttempt(
+                        new Attempt(writerId, nowMicros, Attempt.Declaration.NONE, false, Attempt.Confirmation.NONE));
+        PartitionWrite write = new PartitionWrite(1, 1, key, operations, timestamp, true);
         int range = layout.getRange(write.computeToken());
         int session = random.nextInt(SESSION_COUNT);
         long sequence = sequences[range][session]++;
@@ -134,11 +150,18 @@ final class ApplyBenchmark implements StoreReader {
     private void applyProposal(Proposal proposal) {
         RangeState state = states.get(proposal.range());
         Entry entry = new Entry(state.getPosition().index() + 1, 1, EntryType.COMMAND, proposal.command());
-        WriteSet writes = new WriteSet();
-        new BatchApplier(this, state, faults, counters).applyEntries(List.of(entry), writes);
-        for (WriteSet.Operation operation : writes.getOperations()) {
-            if (operation instanceof WriteSet.Put put && put.family() == Family.ROWS) {
-                records.put(ByteBuffer.wrap(put.key()), put.value());
+        writes.clearOperations();
+        new BatchApplier(this, state, faults, counters, _ -> {}, scratch).applyEntries(List.of(entry), writes);
+        for (int index = 0; index < writes.getOperationCount(); index++) {
+            if (writes.getFamily(index) == Family.ROWS) {
+                // Replacing the value in place spares the collector's work on this map.
+                ByteSlice value = writes.getValue(index, slice);
+                byte[] stored = records.get(ByteBuffer.wrap(writes.copyKey(index)));
+                if (stored != null && stored.length == value.getLength()) {
+                    System.arraycopy(value.getArray(), value.getOffset(), stored, 0, stored.length);
+                } else {
+                    records.put(ByteBuffer.wrap(writes.copyKey(index)), value.toByteArray());
+                }
             }
         }
     }
@@ -146,7 +169,7 @@ final class ApplyBenchmark implements StoreReader {
     /** Returns the base table if {@code keyColumnId} is 0, and otherwise a view by that column. */
     private static Table createTable(int tableId, int keyColumnId) {
         List<Column> columns = new ArrayList<>();
-        for (int id = 0; id < COLUMN_COUNT; id++) {
+        for (int id = 0; id < (keyColumnId == 0 ? COLUMN_COUNT : COLUMN_COUNT - 1); id++) {
             ColumnKind otherKind = id == 0 ? ColumnKind.CLUSTERING : ColumnKind.REGULAR;
             ColumnKind kind = id == keyColumnId ? ColumnKind.PARTITION_KEY : otherKind;
             columns.add(new Column(id, "column" + id, id == 0 ? ScalarType.BIGINT : ScalarType.BLOB, kind, false));

@@ -14,7 +14,9 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.ApplyScratch;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.WriteOutcome;
@@ -40,6 +42,7 @@ final class DigestingRange implements StoreReader {
     private static final byte[] END_KEY = {-1, -1, -1, -1, -1};
 
     private final SimulatedStore store = new SimulatedStore(new SplittableRandom(1));
+    private final ApplyScratch scratch = ApplyScratch.createReusable();
     private final GeneratedLog log;
     private final Map<Kind, Long> digests = new EnumMap<>(Kind.class);
     private RangeState state;
@@ -49,7 +52,12 @@ final class DigestingRange implements StoreReader {
     /** Gets a null key for an iterator. */
     private BiConsumer<Family, byte @Nullable []> readListener = (_, _) -> {};
 
-    private BiConsumer<List<Entry>, RangeState> batchListener = (_, _) -> {};
+    private BatchListener batchListener = (_, _, _) -> {};
+
+    /** Gets each batch before it is applied, and the read set whose decoded entries it will use. */
+    interface BatchListener {
+        void startBatch(List<Entry> entries, RangeState state, ReadSet reads);
+    }
 
     private DigestingRange(GeneratedLog log) {
         this.log = log;
@@ -62,14 +70,12 @@ final class DigestingRange implements StoreReader {
     }
 
     /** Applies {@code log}, and reports each batch before it is applied, and each read of apply. */
-    static void traceReads(
-            GeneratedLog log,
-            BiConsumer<List<Entry>, RangeState> batchListener,
-            BiConsumer<Family, byte @Nullable []> readListener) {
+    static LogDigest traceReads(
+            GeneratedLog log, BatchListener batchListener, BiConsumer<Family, byte @Nullable []> readListener) {
         DigestingRange range = new DigestingRange(log);
         range.batchListener = batchListener;
         range.readListener = readListener;
-        range.applyLog("");
+        return range.applyLog("");
     }
 
     /** A budget reports each charge only once it exceeds {@link ApplyBudget#LARGE_ENTRY_BYTES}, so a read raises it to that. */
@@ -114,8 +120,9 @@ final class DigestingRange implements StoreReader {
     }
 
     private void applyBatch(List<Entry> entries) {
-        batchListener.accept(entries, state);
-        BatchApplier applier = new BatchApplier(this, state, new FaultInjector(), new Counters(), _ -> notePeak());
+        batchListener.startBatch(entries, state, scratch.getReadSet());
+        BatchApplier applier =
+                new BatchApplier(this, state, new FaultInjector(), new Counters(), _ -> notePeak(), scratch);
         ApplyBudget budget = getBudget(applier);
         observedBudget = log.mode() == GeneratedLog.Mode.PEAK_CHARGES ? budget : null;
         peakChargedBytes = 0;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the invariant of {@link ReadSet} on generated logs. */
 final class PredictedReadTest {
-    private final ReadSet reads = new ReadSet();
+    private List<byte[]> predictedKeys = List.of();
     private final List<String> unpredictedReads = new ArrayList<>();
     private String batchName = "";
     private boolean isPredicted;
@@ -44,24 +44,28 @@ final class PredictedReadTest {
 
     private void traceLog(int seed, RangeKeyspace keyspace, List<byte[]> payloads) {
         GeneratedLog.Mode mode = seed % 3 == 0 ? GeneratedLog.Mode.BATCHES : GeneratedLog.Mode.SINGLE_ENTRIES;
-        DigestingRange.traceReads(
-                new GeneratedLog(keyspace, payloads, mode),
-                (entries, state) -> predictReads(seed, entries, state),
-                this::checkRead);
+        GeneratedLog log = new GeneratedLog(keyspace, payloads, mode);
+        LogDigest digest = DigestingRange.traceReads(
+                log, (entries, state, reads) -> predictReads(seed, entries, state, reads), this::checkRead);
+        if (seed % 4 == 0) {
+            assertThat(digest.findDifference(DigestingRange.computeDigest("", log)))
+                    .as("effect of the read set")
+                    .isNull();
+        }
     }
 
-    private void predictReads(int seed, List<Entry> entries, RangeState state) {
+    private void predictReads(int seed, List<Entry> entries, RangeState state, ReadSet reads) {
         batchName = "seed " + seed + ", entry " + entries.getFirst().index();
-        reads.clearKeys();
+
         isPredicted = entries.stream().allMatch(entry -> reads.addEntry(entry, state));
+        predictedKeys = reads.listRowKeys();
         batchCount++;
         predictedBatchCount += isPredicted ? 1 : 0;
     }
 
     private void checkRead(Family family, byte @Nullable [] key) {
         if (isPredicted
-                && (family != Family.ROWS
-                        || reads.listRowKeys().stream().noneMatch(rowKey -> Arrays.equals(rowKey, key)))) {
+                && (family != Family.ROWS || predictedKeys.stream().noneMatch(rowKey -> Arrays.equals(rowKey, key)))) {
             unpredictedReads.add(batchName + ": " + family + (key == null ? " iterator" : " key"));
         }
     }

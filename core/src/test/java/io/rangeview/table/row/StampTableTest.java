@@ -17,7 +17,7 @@ class StampTableTest {
         List<Stamp> stamps = LongStream.range(0, 30)
                 .mapToObj(index -> new Stamp(index * stepMicros, 5, 0, false))
                 .toList();
-        var encoder = new StampTable();
+        var encoder = new StampWriter();
         var writer = new ByteWriter();
         stamps.forEach(stamp -> encoder.writeStamp(stamp, writer));
         int firstPassByteCount = writer.getLength();

@@ -1,0 +1,166 @@
+package io.rangeview.table.apply;
+
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
+import io.rangeview.table.changelog.SegmentChange;
+import io.rangeview.table.edit.PartitionEditor;
+import io.rangeview.table.edit.RowEditor;
+import io.rangeview.table.row.Hashes;
+import io.rangeview.table.row.IndexFunction;
+import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.row.RowScratch;
+import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewInput;
+import io.rangeview.table.row.ViewRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Derives what the edit of one base row changes in its views and indexes, as {@link SegmentChange}s and view deltas. */
+final class ViewChangeRecorder {
+    private final DeltaCollector deltas;
+    private final RangeLayout layout;
+    private final long entryIndex;
+    private final RowEditor editor;
+    private final ViewInput oldInput;
+    private final ViewInput newInput;
+    private final List<SegmentChange> changes;
+
+    /** Null until a view row is removed. */
+    private @Nullable RemovedKeyLimiter keyLimiter;
+
+    ViewChangeRecorder(
+            DeltaCollector deltas,
+            RangeLayout layout,
+            long entryIndex,
+            RowEditor editor,
+            RowScratch scratch,
+            int viewCount) {
+        this.deltas = deltas;
+        this.layout = layout;
+        this.entryIndex = entryIndex;
+        this.editor = editor;
+        this.oldInput = new ViewInput(editor.getKey(), editor.getOldRow(), editor, scratch, true);
+        this.newInput = new ViewInput(editor.getKey(), editor.buildRow(), editor, scratch, false);
+        this.changes = new ArrayList<>(viewCount + 1);
+    }
+
+    /** @throws RequestException if the write exceeds a limit */
+    void recordViews(PartitionEditor partition, BitSet changedColumnIds) {
+        boolean hasExpiry =
+                editor.getOldRow().expiry() != null || editor.buildRow().expiry() != null;
+        List<ViewFunction> views = partition.getViews();
+        for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+            ViewFunction view = views.get(viewIndex);
+            IndexFunction index = view.getIndex();
+            if (index != null) {
+                if (changedColumnIds.get(index.getColumnId())) {
+                    recordIndex(view.getView().id(), index);
+                }
+            } else if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
+                recordView(view, changedColumnIds, partition);
+            }
+        }
+    }
+
+    List<SegmentChange> getChanges() {
+        return changes;
+    }
+
+    /** As {@link RowChange#oldKeyValues}. */
+    Map<Integer, byte[]> getOldKeyValues() {
+        return keyLimiter == null ? Map.of() : keyLimiter.getOldKeyValues();
+    }
+
+    /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
+    private void recordView(ViewFunction view, BitSet changedColumnIds, PartitionEditor partition) {
+        byte[] oldKey = view.deriveKey(oldInput);
+        byte[] newKey = view.deriveNextKey(oldKey, changedColumnIds, newInput);
+        if (oldKey != null) {
+            view.deriveRecord(oldInput);
+        }
+        if (newKey != null) {
+            view.deriveRecord(newInput);
+        }
+        if (newKey != null && Arrays.equals(oldKey, newKey)) {
+            if (!newInput.hasRecordOf(oldInput)) {
+                recordChange(view, SegmentChange.Kind.UPDATE, newKey);
+            }
+            return;
+        }
+        if (newKey != null) {
+            partition.countInsertedViewKey(newKey);
+        }
+        if (oldKey != null) {
+            recordChange(view, SegmentChange.Kind.DELETE, oldKey);
+        }
+        if (newKey != null) {
+            recordChange(view, SegmentChange.Kind.INSERT, newKey);
+        }
+    }
+
+    private void recordChange(ViewFunction view, SegmentChange.Kind kind, byte[] key) {
+        boolean hasOldRow = kind != SegmentChange.Kind.INSERT;
+        boolean hasNewRow = kind != SegmentChange.Kind.DELETE;
+        int viewId = view.getView().id();
+        int viewRange = layout.getRange(RowKeys.getToken(key));
+        long baseKeyHash = hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey());
+        if ((hasOldRow && oldInput.hasLargeCell()) || (hasNewRow && newInput.hasLargeCell())) {
+            deltas.addDelta(
+                    entryIndex,
+                    viewId,
+                    viewRange,
+                    () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
+        } else {
+            ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice(key)) : null;
+            deltas.addRow(entryIndex, viewId, viewRange, new ByteSlice(key), record, baseKeyHash);
+        }
+        long keyHash = Hashes.hashBytes(key);
+        long digestDelta = (hasNewRow ? Hashes.hashRow(keyHash, newInput.computeRecordHash()) : 0)
+                - (hasOldRow ? Hashes.hashRow(keyHash, oldInput.computeRecordHash()) : 0);
+        SegmentChange change = new SegmentChange(viewId, viewRange, digestDelta, kind, hasNewRow ? null : key);
+        if (!hasNewRow) {
+            keyLimiter = keyLimiter == null ? new RemovedKeyLimiter(editor.getOldRow(), editor) : keyLimiter;
+            change = keyLimiter.limitKey(view, change);
+        }
+        changes.add(change);
+    }
+
+    private RowMutation createLargeMutation(byte[] key, boolean hasOldRow, boolean hasNewRow) {
+        return RowMutation.createUpdate(
+                key,
+                hasNewRow ? newInput.copyRow(key).record() : null,
+                hasOldRow ? oldInput.listLargeCells() : List.of(),
+                hasNewRow ? newInput.listLargeCells() : List.of(),
+                editor);
+    }
+
+    private void recordIndex(int indexId, IndexFunction index) {
+        index.visitChanges(
+                editor.getKey(),
+                editor.getOldRow(),
+                editor.buildRow(),
+                editor,
+                (termHash, entry, isInsert) -> recordIndexChange(indexId, termHash, entry, isInsert));
+    }
+
+    private void recordIndexChange(int indexId, long termHash, ViewRow entry, boolean isInsert) {
+        int viewRange = entry.getViewRange(layout);
+        ByteSlice record = isInsert ? new ByteSlice(entry.record()) : null;
+        deltas.addRow(entryIndex, indexId, viewRange, new ByteSlice(entry.key()), record, RowMutation.NO_HASH);
+        changes.add(
+                isInsert
+                        ? new SegmentChange(indexId, viewRange, entry.computeHash(), SegmentChange.Kind.INSERT, null)
+                        : new SegmentChange(
+                                indexId,
+                                viewRange,
+                                -entry.computeHash(),
+                                SegmentChange.Kind.DELETE,
+                                Values.encodeBigint(termHash)));
+    }
+}

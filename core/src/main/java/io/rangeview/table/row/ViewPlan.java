@@ -1,0 +1,137 @@
+package io.rangeview.table.row;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.ScratchBuffer;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.InvalidValueException;
+import io.rangeview.schema.PartitionKeys;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.ViewDefinition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The layout of one view's keys and records at one schema version. It copies their bytes from a {@link RowImage}. Immutable. */
+final class ViewPlan {
+    private static final int ESTIMATED_KEY_BYTES = 64;
+
+    private final Table view;
+    private final int[] partitionKeyIds;
+    private final Column[] clusteringColumns;
+
+    /** Whether the serialized partition key is the value of one cell. */
+    private final boolean hasPlainPartitionKey;
+
+    /** Null for all stored cells. */
+    private final @Nullable BitSet selectedColumnIds;
+
+    private final boolean referencesLargeCells;
+
+    ViewPlan(Table view) {
+        ViewDefinition definition = requireNonNull(view.view());
+        this.view = view;
+        this.partitionKeyIds = view.partitionKey().stream().mapToInt(Column::id).toArray();
+        this.clusteringColumns = view.clusteringKey().toArray(Column[]::new);
+        this.hasPlainPartitionKey = partitionKeyIds.length == 1 && !PartitionKeys.hasFields(view);
+        this.referencesLargeCells = definition.referencesLargeCells();
+        BitSet columnIds = new BitSet();
+        view.getColumns().forEach(column -> columnIds.set(column.id()));
+        this.selectedColumnIds = definition.includesAllColumns() ? null : columnIds;
+    }
+
+    boolean isSelectedColumn(int columnId) {
+        return selectedColumnIds == null || selectedColumnIds.get(columnId);
+    }
+
+    boolean selectsAnyColumn(BitSet columnIds) {
+        return selectedColumnIds == null || columnIds.intersects(selectedColumnIds);
+    }
+
+    /** Returns whether both views store the same cells of each base row that both contain. */
+    boolean hasSelectionOf(ViewPlan other) {
+        return referencesLargeCells == other.referencesLargeCells
+                && Objects.equals(selectedColumnIds, other.selectedColumnIds);
+    }
+
+    /** Returns whether no key column of the view is null in {@code cells}. */
+    boolean hasKeyCells(RowImage cells) {
+        for (int columnId : partitionKeyIds) {
+            if (cells.findLiveIndex(columnId) < 0) {
+                return false;
+            }
+        }
+        for (Column column : clusteringColumns) {
+            if (cells.findLiveIndex(column.id()) < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns a writer with the view's {@linkplain RowKeys row key}. Requires {@link #hasKeyCells}. */
+    ByteWriter writeKey(RowImage cells, ValueLoader loader, @Nullable ScratchBuffer scratch) {
+        ByteWriter writer = scratch == null ? new ByteWriter(ESTIMATED_KEY_BYTES) : scratch.createWriter();
+        int index = cells.findIndex(partitionKeyIds[0]);
+        if (hasPlainPartitionKey && cells.getKind(index) != Cell.Kind.LARGE) {
+            RowKeys.writePartitionPrefix(
+                    view,
+                    cells.getPayloadArray(index),
+                    cells.getPayloadOffset(index),
+                    cells.getPayloadLength(index),
+                    writer);
+        } else {
+            RowKeys.writePartitionPrefix(view, loadPartitionKey(cells, loader), writer);
+        }
+        RowKeys.writeRowSuffix(view, List.of(), writer);
+        for (Column column : clusteringColumns) {
+            writeClusteringValue(column, cells.loadValue(cells.findIndex(column.id()), loader), writer);
+        }
+        return writer;
+    }
+
+    /** Returns the canonical values. Requires {@link #hasKeyCells}. */
+    List<byte[]> loadPartitionKey(RowImage cells, ValueLoader loader) {
+        try {
+            return PartitionKeys.toCanonicalKey(view, loadValues(view.partitionKey(), cells, loader));
+        } catch (InvalidValueException exception) {
+            throw new DriftException(
+                    "a stored value of the view's partition key is invalid: " + exception.getMessage());
+        }
+    }
+
+    /** Requires {@link #hasKeyCells}. */
+    List<byte[]> loadClustering(RowImage cells, ValueLoader loader) {
+        return loadValues(view.clusteringKey(), cells, loader);
+    }
+
+    /** Writes the record of a {@link ViewRow}, and returns whether it has a large cell. */
+    boolean writeRecord(RowImage cells, @Nullable RowExpiry expiry, long baseToken, ByteWriter writer) {
+        writer.ensureCapacity(cells.estimateSectionBytes(referencesLargeCells) + Integer.BYTES);
+        boolean hasLargeCell = cells.writeSection(false, expiry, selectedColumnIds, referencesLargeCells, writer);
+        ViewRow.writeBaseToken(baseToken, writer);
+        return hasLargeCell;
+    }
+
+    /** Every written value was validated, so a stored one is validated again only to explain a failure. */
+    private static void writeClusteringValue(Column column, byte[] value, ByteWriter writer) {
+        try {
+            column.writeComparable(value, writer);
+        } catch (RuntimeException failure) {
+            ViewFunction.validateStoredValue(column, value);
+            throw failure;
+        }
+    }
+
+    private static List<byte[]> loadValues(List<Column> columns, RowImage cells, ValueLoader loader) {
+        List<byte[]> values = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            values.add(cells.loadValue(cells.findIndex(columns.get(index).id()), loader));
+        }
+        return values;
+    }
+}
