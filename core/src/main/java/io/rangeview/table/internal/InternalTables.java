@@ -20,6 +20,10 @@ public final class InternalTables {
         return tableId >= BATCH_LOG_ID;
     }
 
+    public static boolean isExpiryIndex(int tableId) {
+        return tableId > BATCH_LOG_ID;
+    }
+
     public static int getExpiryIndexId(int baseTableId) {
         return BATCH_LOG_ID + baseTableId;
     }

@@ -1,22 +1,45 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.command.Command;
+import io.rangeview.table.state.PendingWork;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
-/** Proposes the steps of a leader's range deletes, expiry and sweeps, each when its {@link StepScheduler} allows. */
+/** Proposes the steps of a leader's range deletes, expiry and sweeps, each when its {@link StepScheduler} or the {@link ExpiryCredit} allows. */
 final class StepProposer {
     private final StepScheduler deleteSteps;
     private final StepScheduler cleanupSteps;
     private final BaseReplica replica;
     private final StepScheduler.Step deleteStep = this::startDeleteStep;
     private final StepScheduler.Step cleanupStep = this::startCleanupStep;
+    private final ExpiryCredit expiryCredit = new ExpiryCredit();
     private boolean isSweepNext;
 
     StepProposer(StepScheduler deleteSteps, StepScheduler cleanupSteps, BaseReplica replica) {
         this.deleteSteps = deleteSteps;
         this.cleanupSteps = cleanupSteps;
         this.replica = replica;
+    }
+
+    /** Takes a record that this leader has applied, and proposes the expiry steps that its writes have paid for. */
+    void handleRecord(ChangeLogRecord record) {
+        PendingWork.Summary work = replica.getPendingWork();
+        if (work.nextExpirySeconds() == PendingWork.NO_EXPIRY) {
+            return;
+        }
+        WriteProposer proposer = replica.getProposer();
+        expiryCredit.addRecord(record, work.computeExpiryLagMicros(proposer.getLeaderTimeMicros()));
+        while (expiryCredit.coversStep()
+                && proposer.canProposeCleanup()
+                && !replica.isCleanupSuspended()
+                && isExpiryDue()) {
+            long index = proposer.propose(Command.encodeExpireRows(proposer.getLeaderTimeMicros()));
+            if (index < 0) {
+                return;
+            }
+            expiryCredit.addStep(index);
+        }
     }
 
     void proposeSteps() {

@@ -281,6 +281,9 @@ public final class WriteProposer {
             batch.cancellations().forEach(environment.partSender()::abortBatch);
         }
         if (!replica.getPendingWork().isEmpty()) {
+            if (canPropose()) {
+                stepProposer.handleRecord(batch.record());
+            }
             proposeMaintenance();
         }
     }
