@@ -26,6 +26,10 @@ public final class JobRunner {
     private final Supplier<ClusterMetadata> metadataSupplier;
     private final Function<Job, JobWorker> workerFactory;
     private final Map<Long, Phase> phasesByJobId = new TreeMap<>();
+
+    /** The phases that this node works on while others have not finished the one before. They report nothing. */
+    private final Map<Long, Phase> earlyPhasesByJobId = new TreeMap<>();
+
     private boolean isTickScheduled;
 
     private static final class Phase {
@@ -68,21 +72,30 @@ public final class JobRunner {
         isTickScheduled = false;
         ClusterMetadata metadata = metadataSupplier.get();
         phasesByJobId.entrySet().removeIf(entry -> suspendIfEnded(metadata.findJob(entry.getKey()), entry.getValue()));
+        earlyPhasesByJobId
+                .entrySet()
+                .removeIf(entry -> suspendIfJobEnded(metadata.findJob(entry.getKey()), entry.getValue()));
         for (Job job : metadata.jobs()) {
             boolean isRunnable = job.state() == JobState.RUNNING
                     && metadata.jobs().stream().noneMatch(other -> other.suspendsJob(job, metadata.jobs()))
                     && (!job.getKind().hasDriver() || metadataService.getLeaderId() == runtime.nodeId())
                     && !metadata.ranges().isEmpty();
             if (isRunnable && !job.isPhaseFinishedBy(runtime.nodeId())) {
-                advanceJob(job, phasesByJobId.computeIfAbsent(job.id(), _ -> createPhase(job)));
+                advanceJob(job, phasesByJobId.computeIfAbsent(job.id(), _ -> startPhase(job, metadata)));
             } else if (phasesByJobId.containsKey(job.id())) {
                 phasesByJobId.get(job.id()).worker.suspend();
+            }
+            if (isRunnable && job.isPhaseFinishedBy(runtime.nodeId()) && job.canStartNextPhaseEarly()) {
+                advanceEarlyPhase(
+                        earlyPhasesByJobId.computeIfAbsent(job.id(), _ -> createPhase(job.withNextPhase())), metadata);
+            } else if (earlyPhasesByJobId.containsKey(job.id())) {
+                earlyPhasesByJobId.get(job.id()).worker.suspend();
             }
         }
         // Becoming the metadata leader, and so a job's driver, is no change of the metadata.
         boolean mayBecomeDriver =
                 metadata.jobs().stream().anyMatch(job -> job.getKind().hasDriver() && job.state() == JobState.RUNNING);
-        if (!phasesByJobId.isEmpty() || mayBecomeDriver) {
+        if (!phasesByJobId.isEmpty() || !earlyPhasesByJobId.isEmpty() || mayBecomeDriver) {
             scheduleTick(TICK_NANOS);
         }
     }
@@ -93,6 +106,29 @@ public final class JobRunner {
             phase.worker.suspend();
         }
         return hasEnded;
+    }
+
+    private static boolean suspendIfJobEnded(@Nullable Job job, Phase earlyPhase) {
+        return (job == null || job.state().isTerminal()) && suspendIfEnded(job, earlyPhase);
+    }
+
+    private Phase startPhase(Job job, ClusterMetadata metadata) {
+        Phase earlyPhase = earlyPhasesByJobId.remove(job.id());
+        if (earlyPhase == null) {
+            return createPhase(job);
+        }
+        if (earlyPhase.number == job.phase() && earlyPhase.worker.confirmEarlyWork(job, metadata)) {
+            return earlyPhase;
+        }
+        earlyPhase.worker.suspend();
+        return createPhase(job);
+    }
+
+    private static void advanceEarlyPhase(Phase phase, ClusterMetadata metadata) {
+        if (!phase.isBusy) {
+            phase.isBusy = true;
+            phase.worker.advance(metadata, _ -> phase.isBusy = false);
+        }
     }
 
     private Phase createPhase(Job job) {

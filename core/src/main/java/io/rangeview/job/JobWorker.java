@@ -1,6 +1,7 @@
 package io.rangeview.job;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
 import java.util.function.Consumer;
 
@@ -11,4 +12,12 @@ public interface JobWorker {
 
     /** Starts no further work until the next {@link #advance}. */
     void suspend();
+
+    /**
+     * Tells a worker that started {@linkplain Job#canStartNextPhaseEarly early} that its phase of {@code job} has begun. Returns whether its results
+     * are still valid. If not, a new worker replaces it.
+     */
+    default boolean confirmEarlyWork(Job job, ClusterMetadata metadata) {
+        return false;
+    }
 }

@@ -1,5 +1,7 @@
 package io.rangeview.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.backup.ArchiveWorker;
 import io.rangeview.backup.DriverWorker;
 import io.rangeview.backup.task.TaskChannel;
@@ -8,6 +10,7 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.job.JobWorker;
 import io.rangeview.rebuild.BuildWorker;
+import io.rangeview.rebuild.DeferringBuildWorker;
 import io.rangeview.rebuild.RebuildSizeEstimator;
 import io.rangeview.repair.BaseRepairPhase;
 import io.rangeview.repair.BaseScrubber;
@@ -15,10 +18,12 @@ import io.rangeview.repair.RepairFindings;
 import io.rangeview.repair.RepairPhase;
 import io.rangeview.repair.RepairWorker;
 import io.rangeview.repair.ScrubPacer;
+import io.rangeview.repair.SpreadWorkerPool;
 import io.rangeview.repair.ViewRepairPhase;
 import io.rangeview.repair.ViewScrubber;
 import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.runtime.ShardCalls;
+import io.rangeview.runtime.WorkerPool;
 import io.rangeview.view.subscriber.ViewHost;
 
 /** Wires the worker of a job's current phase, on shard 0. */
@@ -28,6 +33,8 @@ record JobWorkerFactory(
         ShardCalls<ViewHost> views,
         ShardCalls<BaseScrubber> scrubbers,
         DigestFetcher digests,
+        ShardCalls<WorkerPool> backgroundWorkers,
+        int cpuCount,
         TaskEnvironment backupEnvironment,
         TaskChannel backupChannel) {
 
@@ -44,18 +51,22 @@ record JobWorkerFactory(
                     shard.getRuntime().backgroundWorkers(),
                     backupEnvironment.baseStore(),
                     shared.viewStorage().getStore());
-            return new BuildWorker(nodeId, views, shared.gate(), sizeEstimator, backupEnvironment.disk(), job);
+            var worker = new BuildWorker(nodeId, views, shared.gate(), sizeEstimator, backupEnvironment.disk(), job);
+            return job.getKind() == JobKind.BUILD
+                    ? new DeferringBuildWorker(shard.getRuntime(), shard::isSlow, worker)
+                    : worker;
         }
-        var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job);
+        boolean isEarly = requireNonNull(shard.getMetadata().findJob(job.id())).phase() < job.phase();
+        var findings = new RepairFindings(nodeId, shard.getMetadataService(), shard.getCounters(), job, isEarly);
         RepairPhase phase = job.phase() == 0
                 ? new BaseRepairPhase(nodeId, shard::getMetadata, scrubbers, digests, job.specification(), findings)
-                : new ViewRepairPhase(nodeId, shard::getMetadata, createViewScrubber(), views, job, findings);
-        return new RepairWorker(shard.getRuntime(), job, phase, findings);
+                : new ViewRepairPhase(nodeId, shard::getMetadata, createViewScrubber(), views, job, findings, cpuCount);
+        return new RepairWorker(shard.getRuntime(), job, phase, findings, shard.getMetadata(), cpuCount);
     }
 
     private ViewScrubber createViewScrubber() {
         return new ViewScrubber(
-                shard.getRuntime().backgroundWorkers(),
+                new SpreadWorkerPool(backgroundWorkers),
                 new ScrubPacer(shard.getMaintenanceBudget(), shard.getFaults()),
                 shared.viewStorage(),
                 shared.gate(),

@@ -233,6 +233,8 @@ final class NodeAssembler implements ViewReplicaControl {
                 createCalls(firstShard, Shard::getViews),
                 createCalls(firstShard, Shard::getScrubber),
                 new DigestFetcher(createCalls(firstShard, Shard::getDigestClient)),
+                createCalls(firstShard, shard -> shard.getRuntime().backgroundWorkers()),
+                environment.cpuMeter().getCpuCount(),
                 backupEnvironment,
                 new TaskChannel(
                         firstShard.getRuntime(), firstShard.getMaintenanceTransport(), backupTasks::executeTask));

@@ -169,7 +169,12 @@ final class Shard {
                 runtime, transport, this::getMetadata, loads::isInFullService, health::isReturnPingUnanswered);
         this.feedSource = new FeedSource(
                 new SourceEnvironment(
-                        runtime, maintenanceBudget, shared.faults(), shared.counters(), shared.chunkPermits()),
+                        runtime,
+                        maintenanceBudget,
+                        shared.faults(),
+                        shared.counters(),
+                        shared.chunkPermits(),
+                        health::isSlow),
                 transport,
                 () -> getMetadata().features().activeVersion(),
                 metadata.getLayout().rangeCount(),
@@ -191,7 +196,8 @@ final class Shard {
         this.omittedRowFinder =
                 new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
         var digestServer = new DigestServer(runtime, metadata.getLayout(), this::findReplica, scrubber);
-        this.digestClient = new DigestClient(runtime, maintenanceTransport, this::getMetadata, digestServer);
+        this.digestClient =
+                new DigestClient(runtime, maintenanceTransport, this::getMetadata, health::isSlow, digestServer);
         ReadThrottle readThrottle =
                 new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), shared.memory());
         ViewReader viewReader = new ViewReader(

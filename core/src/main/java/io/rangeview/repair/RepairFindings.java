@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one node has found in one phase of a repair. An automatic repair reports its segments at once instead, so that
- * the operator's next repair includes them even if it interrupts the automatic one.
+ * the operator's next repair includes them even if it interrupts the automatic one. So does a phase that has started early, and cannot report progress yet.
  */
 public final class RepairFindings {
     private final long nodeId;
     private final MetadataService metadataService;
     private final Counters counters;
-    private final boolean isAutomatic;
+    private boolean reportsAtOnce;
     private final Set<Integer> driftedBaseRanges = new TreeSet<>();
     private long driftedSegmentCount;
     private long rebuiltRowCount;
@@ -29,11 +29,11 @@ public final class RepairFindings {
     private final Map<Integer, Integer> replacementCountsByRange = new HashMap<>();
 
     /** Continues from this node's last report of the job's current phase, if there is one. */
-    public RepairFindings(long nodeId, MetadataService metadataService, Counters counters, Job job) {
+    public RepairFindings(long nodeId, MetadataService metadataService, Counters counters, Job job, boolean isEarly) {
         this.nodeId = nodeId;
         this.metadataService = metadataService;
         this.counters = counters;
-        this.isAutomatic = job.isAutomatic();
+        this.reportsAtOnce = job.isAutomatic() || isEarly;
         JobProgress checkpoint = job.progress().get(nodeId);
         if (checkpoint != null) {
             driftedBaseRanges.addAll(checkpoint.driftedBaseRanges());
@@ -54,12 +54,20 @@ public final class RepairFindings {
 
     void addSegments(long segmentCount, long rowCount) {
         counters.add(Counters.Counter.DRIFTED_SEGMENTS, segmentCount);
-        if (!isAutomatic) {
+        if (!reportsAtOnce) {
             driftedSegmentCount += segmentCount;
             rebuiltRowCount += rowCount;
         } else if (segmentCount > 0 || rowCount > 0) {
             metadataService.submit(new MetadataCommand.ReportSegmentDrift(nodeId, segmentCount, rowCount));
         }
+    }
+
+    void endEarlyWork() {
+        reportsAtOnce = false;
+    }
+
+    boolean hasFailed() {
+        return failure != null;
     }
 
     void addScannedBytes(long byteCount) {

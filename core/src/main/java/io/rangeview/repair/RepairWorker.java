@@ -1,6 +1,7 @@
 package io.rangeview.repair;
 
 import io.rangeview.cluster.ClusterMetadata;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.job.JobWorker;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * if all attempts of two minutes have a stall cause. Waiting for a restore, a rebuild or a scrub is not one.
  */
 public final class RepairWorker implements JobWorker {
-    private static final int MAX_RUNNING_ATTEMPTS = 3;
+    /** An attempt also waits for the disk, for digests and for the budget. */
+    private static final int MIN_PARALLELISM = 3;
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -35,6 +38,8 @@ public final class RepairWorker implements JobWorker {
     private final Job job;
     private final RepairPhase phase;
     private final RepairFindings findings;
+    private final int maxAttemptCount;
+    private final List<List<Long>> initialReplicas;
     private final ArrayDeque<Long> readyUnitIds = new ArrayDeque<>();
     private final Set<Long> runningUnitIds = new HashSet<>();
     private final Set<Long> finishedUnitIds = new HashSet<>();
@@ -45,11 +50,19 @@ public final class RepairWorker implements JobWorker {
     /** The end of the first of the latest consecutive attempts with a stall cause. */
     private @Nullable Long stallStartNanos;
 
-    public RepairWorker(ShardRuntime runtime, Job job, RepairPhase phase, RepairFindings findings) {
+    public RepairWorker(
+            ShardRuntime runtime,
+            Job job,
+            RepairPhase phase,
+            RepairFindings findings,
+            ClusterMetadata metadata,
+            int cpuCount) {
         this.runtime = runtime;
         this.job = job;
         this.phase = phase;
         this.findings = findings;
+        this.maxAttemptCount = job.isAutomatic() ? 1 : Math.max(MIN_PARALLELISM, cpuCount);
+        this.initialReplicas = listReplicas(metadata);
         JobProgress checkpoint = job.progress().get(runtime.nodeId());
         if (checkpoint != null) {
             finishedUnitIds.addAll(checkpoint.completedUnits());
@@ -85,6 +98,25 @@ public final class RepairWorker implements JobWorker {
         stallStartNanos = null;
     }
 
+    /**
+     * A drifted base replica may have fed a view after its early scrub. So that counts only if no base scrub has found drift, and no replica has
+     * escaped its scrub by leaving.
+     */
+    @Override
+    public boolean confirmEarlyWork(Job currentJob, ClusterMetadata metadata) {
+        if (findings.hasFailed()
+                || !currentJob.getTotals().driftedBaseRanges().isEmpty()
+                || !initialReplicas.equals(listReplicas(metadata))) {
+            return false;
+        }
+        findings.endEarlyWork();
+        return true;
+    }
+
+    private static List<List<Long>> listReplicas(ClusterMetadata metadata) {
+        return metadata.ranges().stream().map(RangePlacement::replicas).toList();
+    }
+
     /** Forgets the units of replicas that have left this node, and queues the idle ones behind the ready ones. */
     private void reconcileUnits(List<Long> unitIds) {
         Set<Long> currentUnitIds = new HashSet<>(unitIds);
@@ -102,7 +134,7 @@ public final class RepairWorker implements JobWorker {
     }
 
     private void startAttempts() {
-        while (runningAttemptCount < (job.isAutomatic() ? 1 : MAX_RUNNING_ATTEMPTS) && !readyUnitIds.isEmpty()) {
+        while (runningAttemptCount < maxAttemptCount && !readyUnitIds.isEmpty()) {
             List<Long> unitIds = phase.pollUnits(readyUnitIds);
             runningUnitIds.addAll(unitIds);
             runningAttemptCount++;

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>A dry run also rebuilds a segment that differs, because that must answer no further read, but does not scrub it again.
  *
  * <p>The snapshot, the feed records and the digest requests of an attempt cost the same for any number of view ranges. So
- * small view ranges share an attempt.
+ * small view ranges share an attempt, as long as each CPU gets one.
  */
 public final class ViewRepairPhase implements RepairPhase {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRepairPhase.class);
@@ -49,6 +49,7 @@ public final class ViewRepairPhase implements RepairPhase {
     private final ShardCalls<ViewHost> views;
     private final JobSpecification specification;
     private final boolean isAutomatic;
+    private final int cpuCount;
     private final RepairFindings findings;
 
     /** The base ranges in which this dry run has reported drift. If that is in all replicas, none has digests until a repair. */
@@ -75,7 +76,9 @@ public final class ViewRepairPhase implements RepairPhase {
             ViewScrubber scrubber,
             ShardCalls<ViewHost> views,
             Job job,
-            RepairFindings findings) {
+            RepairFindings findings,
+            int cpuCount) {
+        this.cpuCount = cpuCount;
         this.nodeId = nodeId;
         this.metadata = metadata;
         this.scrubber = scrubber;
@@ -107,7 +110,7 @@ public final class ViewRepairPhase implements RepairPhase {
         int viewId = toRangeId(readyUnitIds.getFirst()).viewId();
         long rangeBytes = scrubber.storage().getStore().getDiskBytes() / Math.max(1, heldViewRangeCount);
         long maxCount = Math.min(
-                TARGET_BYTES_PER_ATTEMPT / (rangeBytes + 1),
+                Math.min(TARGET_BYTES_PER_ATTEMPT / (rangeBytes + 1), Math.ceilDiv(heldViewRangeCount, cpuCount)),
                 MAX_SEGMENTS_PER_ATTEMPT / metadata.get().identity().rangeCount());
         List<Long> unitIds = new ArrayList<>();
         do {

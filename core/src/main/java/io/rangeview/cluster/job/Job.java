@@ -1,5 +1,6 @@
 package io.rangeview.cluster.job;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node works while the job is {@code RUNNING} and {@link #isPhaseFinishedBy} is false for it. When a node becomes
  * a replica of a range during a {@code REPAIR}, its progress is marked unfinished again, so that it scans that range.
+ *
+ * <p>A node need not wait for the end of a repair's first phase to do the work of the second ({@link #canStartNextPhaseEarly}). It only reports that work later.
  *
  * @param isAutomatic the cluster started it by itself: the periodic {@code REPAIR}, or a {@code REBUILD} after base
  *     drift. An operator's {@code REPAIR} may suspend it ({@link #suspendsJob})
@@ -106,6 +109,34 @@ public record Job(
         return getKind() == JobKind.REPAIR && !isAutomatic;
     }
 
+    /**
+     * Returns whether view scrubs may start although other nodes still scrub base replicas: some replica of each base range is clean, and so has its
+     * digests. An automatic repair waits, because its first phase promises a later scan of unconfirmed copies.
+     */
+    public boolean canStartNextPhaseEarly() {
+        if (!isOperatorRepair()
+                || phase != 0
+                || !getTotals().driftedBaseRanges().isEmpty()) {
+            return false;
+        }
+        BitSet unscrubbedRanges = specification.getRanges();
+        progress.values()
+                .forEach(report -> report.completedUnits().forEach(range -> unscrubbedRanges.clear(range.intValue())));
+        return unscrubbedRanges.isEmpty();
+    }
+
+    /** Returns whether this is a running repair that has no report yet of a scrub of the base replica of {@code range} on {@code nodeId}. */
+    public boolean awaitsBaseScrub(long nodeId, int range) {
+        if (getKind() != JobKind.REPAIR
+                || state != JobState.RUNNING
+                || phase != 0
+                || !specification.containsRange(range)) {
+            return false;
+        }
+        JobProgress report = progress.get(nodeId);
+        return report == null || !report.completedUnits().contains((long) range);
+    }
+
     public boolean isPhaseFinishedBy(long nodeId) {
         if (getKind().hasDriver()) {
             return progress.values().stream().anyMatch(JobProgress::isFinished);
@@ -135,6 +166,11 @@ public record Job(
                 endedAtMillis,
                 earlierTotals,
                 failure);
+    }
+
+    public Job withNextPhase() {
+        return new Job(
+                id, specification, isAutomatic, state, phase + 1, Map.of(), startedAtMillis, 0, getTotals(), null);
     }
 
     public Job withSpecification(JobSpecification newSpecification) {

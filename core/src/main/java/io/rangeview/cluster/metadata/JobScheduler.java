@@ -185,17 +185,7 @@ record JobScheduler(MetadataDraft draft) {
             endJob(job, JobState.DONE, null);
             return;
         }
-        replaceJob(new Job(
-                job.id(),
-                job.specification(),
-                job.isAutomatic(),
-                job.state(),
-                job.phase() + 1,
-                Map.of(),
-                job.startedAtMillis(),
-                0,
-                job.getTotals(),
-                null));
+        replaceJob(job.withNextPhase());
     }
 
     /** An operator's repair that is about to scan the views makes the rebuilds after earlier base drift unnecessary. It

@@ -1,22 +1,25 @@
 package io.rangeview.repair.digest;
 
 import io.rangeview.cluster.ClusterMetadata;
-import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
 import io.rangeview.transport.rpc.RpcChannel;
 import io.rangeview.transport.rpc.RpcRoute;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
  * Asks for the digests of one shard's base ranges, with one message for each source node and 512 KiB of digests. A query goes to this node's own
- * or paired replica first, and to each other replica at most once.
+ * or paired replica first, and to each other replica at most once. A replica goes last if its node is slow, or a repair has yet to scrub it.
  */
 public final class DigestClient {
     /** Longer than a server takes to give up, so it expires only if a message or the server is lost. */
@@ -25,12 +28,14 @@ public final class DigestClient {
     private final ShardRuntime runtime;
     private final Transport transport;
     private final Supplier<ClusterMetadata> metadata;
+    private final LongPredicate isSlow;
     private final RpcChannel<DigestRequest> channel;
 
     private static final class Call {
         final DigestRequest request;
         final Consumer<DigestAnswers> callback;
         final DigestAnswers answers = new DigestAnswers();
+        final Map<Integer, List<Long>> sourceIdsByRange = new HashMap<>();
         int unansweredRequestCount;
 
         Call(DigestRequest request, Consumer<DigestAnswers> callback) {
@@ -42,7 +47,12 @@ public final class DigestClient {
     private record SentRequest(Call call, List<DigestQuery> queries, int attemptIndex) {}
 
     public DigestClient(
-            ShardRuntime runtime, Transport transport, Supplier<ClusterMetadata> metadata, DigestServer localServer) {
+            ShardRuntime runtime,
+            Transport transport,
+            Supplier<ClusterMetadata> metadata,
+            LongPredicate isSlow,
+            DigestServer localServer) {
+        this.isSlow = isSlow;
         this.channel = new RpcChannel<>(runtime, transport, Channel.DIGEST);
         channel.startServer(
                 DigestRequest.class,
@@ -86,11 +96,12 @@ public final class DigestClient {
     private void sendQueries(Call call, List<DigestQuery> queries, int attemptIndex) {
         Map<Long, List<DigestQuery>> queriesBySourceId = new TreeMap<>();
         for (DigestQuery query : queries) {
-            long sourceId =
-                    selectSource(query.baseRange(), call.request.viewRanges().getFirst(), attemptIndex);
-            if (sourceId != ShardRuntime.NO_NODE) {
+            List<Long> sourceIds = call.sourceIdsByRange.computeIfAbsent(
+                    query.baseRange(),
+                    range -> listSources(range, call.request.viewRanges().getFirst()));
+            if (attemptIndex < sourceIds.size()) {
                 queriesBySourceId
-                        .computeIfAbsent(sourceId, _ -> new ArrayList<>())
+                        .computeIfAbsent(sourceIds.get(attemptIndex), _ -> new ArrayList<>())
                         .add(query);
             }
         }
@@ -120,22 +131,21 @@ public final class DigestClient {
                 response -> handleResponse(sent, response.orElse(DigestResponse.EMPTY)));
     }
 
-    /** Returns the reachable replica that has offset {@code attemptIndex} from the preferred one, or {@code NO_NODE}. */
-    private long selectSource(int baseRange, int viewRange, int attemptIndex) {
-        List<RangePlacement> placements = metadata.get().ranges();
-        if (placements.isEmpty()) {
-            return ShardRuntime.NO_NODE;
+    /** Returns the reachable replicas of {@code baseRange}, from the preferred one on. */
+    private List<Long> listSources(int baseRange, int viewRange) {
+        ClusterMetadata cluster = metadata.get();
+        if (cluster.ranges().isEmpty()) {
+            return List.of();
         }
-        List<Long> replicas = placements.get(baseRange).replicas();
-        int ownSlot = replicas.indexOf(runtime.nodeId());
-        int firstSlot = ownSlot >= 0 ? ownSlot : placements.get(viewRange).getSlot(runtime.nodeId());
-        int skippedCount = 0;
-        for (int offset = 0; offset < replicas.size(); offset++) {
-            long nodeId = replicas.get(Math.floorMod(firstSlot + offset, replicas.size()));
-            if (transport.isReachable(nodeId) && skippedCount++ == attemptIndex) {
-                return nodeId;
-            }
-        }
-        return ShardRuntime.NO_NODE;
+        List<Long> sourceIds = new ArrayList<>(cluster.getReplicas(baseRange));
+        int ownSlot = sourceIds.indexOf(runtime.nodeId());
+        Collections.rotate(
+                sourceIds,
+                -(ownSlot >= 0 ? ownSlot : cluster.ranges().get(viewRange).getSlot(runtime.nodeId())));
+        sourceIds.removeIf(nodeId -> !transport.isReachable(nodeId));
+        sourceIds.sort(Comparator.<Long, Boolean>comparing(
+                        nodeId -> cluster.jobs().stream().anyMatch(job -> job.awaitsBaseScrub(nodeId, baseRange)))
+                .thenComparing(isSlow::test));
+        return sourceIds;
     }
 }

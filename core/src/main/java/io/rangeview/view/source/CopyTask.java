@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,17 @@ final class CopyTask {
         feeds.removeIf(feed -> feed.getStage() != OutgoingFeed.Stage.COPYING);
         resumedFeeds.retainAll(feeds);
         return feeds.isEmpty();
+    }
+
+    /** Removes and returns the copying feeds that {@code filter} accepts, unless a chunk is being read. */
+    List<OutgoingFeed> extractFeeds(Predicate<OutgoingFeed> filter) {
+        List<OutgoingFeed> extractedFeeds = isBusy
+                ? List.of()
+                : feeds.stream()
+                        .filter(feed -> feed.getStage() == OutgoingFeed.Stage.COPYING && filter.test(feed))
+                        .toList();
+        feeds.removeAll(extractedFeeds);
+        return extractedFeeds;
     }
 
     /** Returns whether the task waits for slow feeds only. */

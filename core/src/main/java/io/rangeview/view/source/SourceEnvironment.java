@@ -4,6 +4,7 @@ import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.metrics.Counters;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.table.FaultInjector;
+import java.util.function.LongPredicate;
 
 /** What the copies and catch-ups of one shard need to read their chunks. */
 public record SourceEnvironment(
@@ -11,4 +12,5 @@ public record SourceEnvironment(
         MaintenanceBudget budget,
         FaultInjector faults,
         Counters counters,
-        OversizedChunkPermits chunkPermits) {}
+        OversizedChunkPermits chunkPermits,
+        LongPredicate isSlow) {}
