@@ -13,6 +13,10 @@ public final class Counters {
     public enum Counter {
         /** Log entries applied by base replicas. */
         APPLIED_ENTRIES,
+        /** Those that an event loop has applied itself, instead of a worker. */
+        INLINE_APPLIED_ENTRIES,
+        /** Reads that an event loop had not predicted, and that may have made it wait for the disk. Any is a defect. */
+        LOOP_BLOCKING_READS,
         /** Base rows from which replicas on this node have removed expired values, or purged their tombstones. */
         EXPIRED_ROWS,
         /** Parts of logged batches that replicas on this node have had to refuse, so that the batch is incomplete. */

@@ -213,7 +213,7 @@ final class HostedGroup implements RaftGroup {
         if (!isOpen || afterIndex >= node.getCommitIndex()) {
             return List.of();
         }
-        if (afterIndex + 1 >= node.getFirstCachedIndex()) {
+        if (hasCachedEntriesAfter(afterIndex)) {
             return node.getCommittedEntries(afterIndex, maxBytes);
         }
         if (afterIndex < node.getBaseIndex()) {
@@ -221,6 +221,11 @@ final class HostedGroup implements RaftGroup {
         }
         long lastIndex = Math.min(node.getCommitIndex(), node.getFirstCachedIndex() - 1);
         return loader.takeEntries(afterIndex + 1, lastIndex, maxBytes);
+    }
+
+    @Override
+    public boolean hasCachedEntriesAfter(long afterIndex) {
+        return afterIndex + 1 >= node.getFirstCachedIndex();
     }
 
     @Override

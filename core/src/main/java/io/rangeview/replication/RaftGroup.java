@@ -79,6 +79,11 @@ public interface RaftGroup {
      */
     List<Entry> getCommittedEntries(long afterIndex, int maxBytes);
 
+    /** Returns whether {@link #getCommittedEntries} takes the entries after {@code afterIndex} from memory, and so may be repeated. */
+    default boolean hasCachedEntriesAfter(long afterIndex) {
+        return false;
+    }
+
     /** Reports the last applied entry, so that earlier entries may leave memory. */
     void setAppliedIndex(long index);
 

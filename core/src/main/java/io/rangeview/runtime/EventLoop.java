@@ -34,6 +34,14 @@ public interface EventLoop extends Executor {
         return 0;
     }
 
+    /**
+     * Returns for how long, in one turn, the loop may do work of {@code urgency} that a worker could do instead. Work beyond it goes to the workers. It
+     * falls to 0 as the loop fills up, unless the workers have no CPU of their own. Call it on the loop.
+     */
+    default long getInlineBudgetNanos(Urgency urgency) {
+        return 0;
+    }
+
     /** Adds one run of {@code stage} to the node's metrics. Call it on the loop. */
     default void recordStage(Stage stage, long durationNanos) {}
 }

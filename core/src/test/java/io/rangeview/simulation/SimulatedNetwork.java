@@ -1,6 +1,7 @@
 package io.rangeview.simulation;
 
 import io.rangeview.codec.Encodable;
+import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +41,14 @@ public final class SimulatedNetwork {
     private final Map<Link, Long> distanceNanosByLink = new HashMap<>();
     private MessageFilter filter = (_, _, _, _) -> false;
     private BiConsumer<Channel, Encodable> observer = (_, _) -> {};
+    private SendListener sendListener = (_, _, _, _) -> {};
+
+    /** Receives each message as it is sent, also one that will be lost or that a node sends to itself. */
+    @FunctionalInterface
+    public interface SendListener {
+        void handleSend(ShardRuntime sender, long recipientId, Channel channel, byte[] bytes);
+    }
+
     private double lossProbability;
     private double duplicationProbability;
     private long maxDelayNanos = 1_000_000;
@@ -138,6 +147,15 @@ public final class SimulatedNetwork {
     /** {@code observer} gets every message before it is encoded, also those of a node to itself. */
     public void setObserver(BiConsumer<Channel, Encodable> observer) {
         this.observer = observer;
+    }
+
+    /** Unlike an observer, a listener gets the ends of each message, and stays for the whole run. */
+    public void setSendListener(SendListener listener) {
+        sendListener = listener;
+    }
+
+    void reportSend(ShardRuntime sender, long recipientId, Channel channel, byte[] bytes) {
+        sendListener.handleSend(sender, recipientId, channel, bytes);
     }
 
     void observeMessage(Channel channel, Encodable message) {

@@ -3,6 +3,7 @@ package io.rangeview.simulation;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLog;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class SimulatedProcess {
         throw exception;
     };
     private double workerPressure;
+    private Set<Urgency> inlineUrgencies = Set.of();
     private boolean isAlive = true;
     private boolean isPaused;
     private long workerDelayNanos;
@@ -196,6 +199,11 @@ public final class SimulatedProcess {
         workerPressure = pressure;
     }
 
+    /** Sets the work that the loops may do themselves while the workers are not delayed. By default there is none. */
+    public void setInlineUrgencies(Set<Urgency> urgencies) {
+        inlineUrgencies = urgencies;
+    }
+
     /** Delays the worker tasks that are submitted from now on, but no sync of the log. */
     public void setWorkerDelayNanos(long delayNanos) {
         workerDelayNanos = delayNanos;
@@ -262,6 +270,11 @@ public final class SimulatedProcess {
     }
 
     private final class Loop implements EventLoop {
+        @Override
+        public long getInlineBudgetNanos(Urgency urgency) {
+            return workerDelayNanos == 0 && inlineUrgencies.contains(urgency) ? Long.MAX_VALUE / 4 : 0;
+        }
+
         @Override
         public void execute(Runnable task) {
             schedule(0, task);

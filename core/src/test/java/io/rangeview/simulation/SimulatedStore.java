@@ -5,6 +5,7 @@ import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeStore;
+import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.Stores;
@@ -54,6 +55,11 @@ public final class SimulatedStore implements Stores {
             automaticFlushCount++;
         }
         writeListener.accept(writes);
+    }
+
+    @Override
+    public ResidentAccess openResidentAccess() {
+        return new SimulatedResidentAccess(this);
     }
 
     @Override

@@ -95,6 +95,7 @@ public final class SimulatedTransport implements Transport {
             throw new IllegalArgumentException("message of " + bytes.length + " bytes exceeds MAX_MESSAGE_BYTES");
         }
         simulator.addToTrace(Arrays.hashCode(bytes));
+        network.reportSend(shard, nodeId, channel, bytes);
         if (nodeId == shard.nodeId()) {
             if (!network.isBlocked(channel)) {
                 process.schedule(0, () -> dispatch(nodeId, new Message(channel, bytes, 0)));

@@ -13,6 +13,7 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.Stage;
 import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -37,6 +38,7 @@ public final class NettyEventLoop implements EventLoop {
     private final SingleThreadIoEventLoop nettyLoop;
     private final SocketProvider socketProvider;
     private final FailStop failStop;
+    private final double cpuCount;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final StageTimes stageTimes = new StageTimes();
@@ -46,7 +48,8 @@ public final class NettyEventLoop implements EventLoop {
     private final Runnable drainTask = this::drainTasks;
     private final RepeatingTasks repeatingTasks = new RepeatingTasks(this);
 
-    public NettyEventLoop(String threadName, SocketProvider socketProvider, FailStop failStop) {
+    /** @param cpuCount the CPUs for this loop and its workers */
+    public NettyEventLoop(String threadName, double cpuCount, SocketProvider socketProvider, FailStop failStop) {
         ThreadFactory threadFactory = task -> {
             Thread thread = new FastThreadLocalThread(
                     () -> {
@@ -60,6 +63,7 @@ public final class NettyEventLoop implements EventLoop {
         this.nettyLoop = new PacedLoop(threadFactory, socketProvider.ioHandlerFactory());
         this.socketProvider = socketProvider;
         this.failStop = failStop;
+        this.cpuCount = cpuCount;
     }
 
     @Override
@@ -111,6 +115,11 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public double getUtilization() {
         return utilizationMeter.getUtilization();
+    }
+
+    @Override
+    public long getInlineBudgetNanos(Urgency urgency) {
+        return InlineBudget.computeBudgetNanos(urgency, getUtilization(), cpuCount);
     }
 
     @Override

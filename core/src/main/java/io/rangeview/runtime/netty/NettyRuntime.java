@@ -41,10 +41,11 @@ public final class NettyRuntime {
         Clock clock = new SystemClock();
         ClusterClock clusterClock = new ClusterClock(clock);
         int loopCount = Math.min(shardCount, maxLoopCount);
-        int cpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / loopCount);
+        double cpusPerLoop = (double) Runtime.getRuntime().availableProcessors() / loopCount;
+        int cpuCount = Math.max(2, (int) cpusPerLoop);
         int shardsPerLoop = Math.ceilDiv(shardCount, loopCount);
         for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-            NettyEventLoop loop = new NettyEventLoop("shard" + loopIndex, socketProvider, failStop);
+            NettyEventLoop loop = new NettyEventLoop("shard" + loopIndex, cpusPerLoop, socketProvider, failStop);
             ThreadWorkerPool foreground = new ThreadWorkerPool(
                     "foreground" + loopIndex,
                     MAX_FOREGROUND_THREADS_PER_SHARD * shardsPerLoop,

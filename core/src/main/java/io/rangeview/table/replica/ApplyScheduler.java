@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.memory.MemoryAccount;
+import io.rangeview.memory.MemoryUse;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.runtime.CoalescedTask;
@@ -11,22 +12,26 @@ import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.entry.RangeSchema;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the committed entries of a shard's replicas on foreground workers. One task serves many ranges with one store
+ * Decides where and when a shard's replicas apply their committed entries. While the loop has time, its {@link LoopApplier} gets them first: those of
+ * leaders before the turn's socket writes, so that the answers leave with them, and those of followers afterwards. Foreground workers get the rest.
+ *
+ * <p>Invariant: one thread at a time applies a range ({@link BaseReplica#isApplying}), and a batch is published only after the store has its writes.
+ *
+ * <p>One worker task serves many ranges with one store
  * write. More tasks run in parallel only when work queues up, as it does when rows must be read from the disk.
  * Clients wait for leaders only, so those have their own, urgent tasks. If the next range of such a task may take long, the
  * finished ones are stored and answered first. A range whose entries are slow gets tasks of its own, so that no other range waits for it.
@@ -62,7 +67,9 @@ final class ApplyScheduler {
     private final ApplyQueue leaderQueue;
     private final ApplyQueue followerQueue;
     private final ApplyQueue slowQueue;
-    private final Set<BaseReplica> applyingReplicas = new HashSet<>();
+    private final @Nullable LoopApplier loopApplier;
+    private final LoopQueue leaderLoopQueue;
+    private final LoopQueue followerLoopQueue;
 
     private long estimatedTaskBytes;
 
@@ -70,7 +77,7 @@ final class ApplyScheduler {
     private static final class ApplyQueue {
         private final WorkerPool workers;
         private final int maxTaskEntries;
-        private final LinkedHashSet<BaseReplica> readyReplicas = new LinkedHashSet<>();
+        private final ReplicaQueue readyReplicas = new ReplicaQueue();
         private int runningTaskCount;
         private long lastTaskStartNanos;
 
@@ -80,9 +87,36 @@ final class ApplyScheduler {
         }
     }
 
-    private record Work(BaseReplica replica, RangeSchema schema, List<Entry> entries, boolean isLeader) {}
+    /** The replicas of one role that the loop has yet to apply or decline. */
+    private final class LoopQueue {
+        private final ReplicaQueue readyReplicas = new ReplicaQueue();
+        private final Urgency urgency;
+        private final CoalescedTask applyTask;
 
-    private record AppliedWork(BaseReplica replica, CheckedRead<AppliedBatch> batch, long durationNanos) {}
+        LoopQueue(Urgency urgency, Executor executor) {
+            this.urgency = urgency;
+            this.applyTask = new CoalescedTask(executor, this::applyReplicas);
+        }
+
+        boolean tryAddReplica(BaseReplica replica) {
+            if (loopApplier == null || runtime.loop().getInlineBudgetNanos(urgency) == 0) {
+                return false;
+            }
+            readyReplicas.addReplica(replica);
+            applyTask.requestRun();
+            return true;
+        }
+
+        private void applyReplicas() {
+            long budgetNanos = runtime.loop().getInlineBudgetNanos(urgency);
+            requireNonNull(loopApplier)
+                    .applyReplicas(readyReplicas, budgetNanos, ApplyScheduler.this::queueForWorkers)
+                    .forEach(ApplyScheduler.this::finishWork);
+            dispatchTasks();
+        }
+    }
+
+    private record Work(BaseReplica replica, RangeSchema schema, List<Entry> entries, boolean isLeader) {}
 
     /**
      * @param lastWorks those that the task has not passed to the loop yet
@@ -91,21 +125,17 @@ final class ApplyScheduler {
      */
     private record TaskResult(List<AppliedWork> lastWorks, int appliedCount, long byteCount) {}
 
-    ApplyScheduler(
-            ShardRuntime runtime,
-            PendingTasks pendingTasks,
-            Store store,
-            long maxRunningBytes,
-            MemoryAccount memory,
-            LargeEntryPermits largeEntryPermits,
-            ShortLivedValues shortLivedValues) {
-        this.shortLivedValues = shortLivedValues;
-        this.largeEntryPermits = largeEntryPermits;
-        this.maxRunningBytes = maxRunningBytes;
-        this.runtime = runtime;
+    ApplyScheduler(ReplicaEnvironment environment, PendingTasks pendingTasks, Store store) {
+        this.shortLivedValues = environment.shortLivedValues();
+        this.largeEntryPermits = environment.largeEntryPermits();
+        this.maxRunningBytes = environment.queueBytes();
+        this.runtime = environment.runtime();
         this.store = store;
-        this.memory = memory;
-
+        this.memory = environment.getAccount(MemoryUse.APPLY_TASKS);
+        ResidentAccess access = store.openResidentAccess();
+        this.loopApplier = access == null ? null : new LoopApplier(environment, store, access);
+        this.leaderLoopQueue = new LoopQueue(Urgency.HIGH, runtime.loop());
+        this.followerLoopQueue = new LoopQueue(Urgency.LOW, runtime.loop()::executeAfterWrites);
         this.leaderQueue = new ApplyQueue(
                 pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.HIGH)), MAX_TASK_ENTRIES);
         this.followerQueue = new ApplyQueue(
@@ -119,27 +149,38 @@ final class ApplyScheduler {
 
     /** Applies the replica's committed entries soon, if it has any. */
     void scheduleApply(BaseReplica replica) {
-        if (!replica.isClosed()
-                && replica.getRaftGroup().getCommitIndex() > replica.getAppliedIndex()
-                && !applyingReplicas.contains(replica)
-                && !pacer.deferApply(replica)) {
-            chooseQueue(replica).readyReplicas.add(replica);
+        if (replica.isClosed()
+                || replica.isApplying()
+                || replica.getRaftGroup().getCommitIndex() <= replica.getAppliedIndex()
+                || pacer.deferApply(replica)) {
+            return;
+        }
+        ApplyQueue queue = chooseQueue(replica);
+        LoopQueue loopQueue = queue.equals(leaderQueue) ? leaderLoopQueue : followerLoopQueue;
+        if (queue.equals(slowQueue)
+                || queue.readyReplicas.containsReplica(replica)
+                || !loopQueue.tryAddReplica(replica)) {
+            queue.readyReplicas.addReplica(replica);
             dispatcher.requestRun();
         }
     }
 
     /** Stores the replica's checkpoint and then runs {@code callback}. Returns false instead if the replica is closed or is applying entries. */
     boolean startCheckpoint(BaseReplica replica, Runnable callback) {
-        if (replica.isClosed() || !applyingReplicas.add(replica)) {
+        if (replica.isClosed() || replica.isApplying()) {
             return false;
         }
-        replica.getMember().getBarrier().beginTask();
+        replica.beginApply();
         followerQueue.workers.run(replica::storeCheckpoint, () -> {
             replica.publishChangeLogExtent();
             releaseReplica(replica);
             callback.run();
         });
         return true;
+    }
+
+    private void queueForWorkers(BaseReplica replica) {
+        chooseQueue(replica).readyReplicas.addReplica(replica);
     }
 
     private ApplyQueue chooseQueue(BaseReplica replica) {
@@ -156,6 +197,9 @@ final class ApplyScheduler {
     }
 
     private void dispatchTasks(ApplyQueue queue) {
+        if (queue.readyReplicas.isEmpty()) {
+            return;
+        }
         boolean isBacklogged = queue.runningTaskCount == 0
                 || runtime.getNowNanos() - queue.lastTaskStartNanos >= PARALLEL_TASK_DELAY_NANOS;
         long maxTaskCount = Math.clamp(maxRunningBytes / 2 / (estimatedTaskBytes + 1), 1, MAX_RUNNING_TASKS_PER_QUEUE);
@@ -178,18 +222,18 @@ final class ApplyScheduler {
     }
 
     private List<Work> collectWork(ApplyQueue queue) {
-        SequencedSet<BaseReplica> readyReplicas = queue.readyReplicas;
+        ReplicaQueue readyReplicas = queue.readyReplicas;
         List<Work> works = new ArrayList<>();
         int entryCount = 0;
         long entryBytes = 0;
         while (entryCount < queue.maxTaskEntries && entryBytes < MAX_TASK_BYTES && !readyReplicas.isEmpty()) {
-            BaseReplica replica = readyReplicas.removeFirst();
-            // A replica whose role or cost has changed can be in several queues.
-            boolean isReady = !replica.isClosed() && !applyingReplicas.contains(replica);
-            List<Entry> entries = isReady ? replica.fetchCommittedEntries() : List.of();
+            BaseReplica replica = readyReplicas.pollReplica();
+            if (replica == null) {
+                break;
+            }
+            List<Entry> entries = replica.fetchCommittedEntries();
             if (!entries.isEmpty()) {
-                applyingReplicas.add(replica);
-                replica.getMember().getBarrier().beginTask();
+                replica.beginApply();
                 works.add(new Work(
                         replica,
                         replica.getSchema(),
@@ -251,7 +295,7 @@ final class ApplyScheduler {
         long startNanos = runtime.getNowNanos();
         // The feeds have the same limit. Deltas that they would drop must not wait for the loop without a permit.
         CheckedRead<AppliedBatch> batch = CheckedRead.run(() -> work.replica()
-                .applyEntries(work.entries(), writes, isTimeUp, permit)
+                .applyEntries(work.replica().getStore(), work.entries(), writes, isTimeUp, permit::acquirePermit)
                 .limitDeltas(maxRunningBytes));
         return new AppliedWork(work.replica(), batch, runtime.getNowNanos() - startNanos);
     }
@@ -291,24 +335,12 @@ final class ApplyScheduler {
     }
 
     private void finishWork(AppliedWork work) {
-        finishBatch(work.replica(), work.batch(), work.durationNanos());
+        work.publishResult();
         releaseReplica(work.replica());
     }
 
     private void releaseReplica(BaseReplica replica) {
-        applyingReplicas.remove(replica);
-        replica.getMember().getBarrier().endTask();
+        replica.endApply();
         scheduleApply(replica);
-    }
-
-    private static void finishBatch(BaseReplica replica, CheckedRead<AppliedBatch> batch, long durationNanos) {
-        if (batch.driftCause() != null) {
-            replica.reportDrift(batch.driftCause());
-        } else if (!replica.isClosed()) {
-            AppliedBatch appliedBatch = requireNonNull(batch.value());
-            int entryCount = (int) (appliedBatch.position().index() - replica.getAppliedIndex());
-            replica.getApplyCost().recordBatch(entryCount, durationNanos);
-            replica.publishBatch(appliedBatch);
-        }
     }
 }

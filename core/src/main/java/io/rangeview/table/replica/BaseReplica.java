@@ -98,6 +98,8 @@ public final class BaseReplica {
     private long lastIntentChangeIndex;
     private long requestedIndex;
     private long lastLeaderNanos;
+    private @Nullable ReplicaQueue applyQueue;
+    private boolean isApplying;
     private boolean isClosed;
 
     /** The end of the change log, and the index from which a restart needs it. */
@@ -576,12 +578,48 @@ public final class BaseReplica {
         return entries.size() > MAX_BATCH_ENTRIES ? entries.subList(0, MAX_BATCH_ENTRIES) : entries;
     }
 
-    /** Applies entries on a worker. At most one batch is between this call and {@link #publishBatch}. */
+    @Nullable
+    ReplicaQueue getApplyQueue() {
+        return applyQueue;
+    }
+
+    void setApplyQueue(@Nullable ReplicaQueue queue) {
+        applyQueue = queue;
+    }
+
+    /** Returns whether a batch or a checkpoint is in progress, whose thread owns the {@link RangeState}. */
+    boolean isApplying() {
+        return isApplying;
+    }
+
+    void beginApply() {
+        if (isApplying) {
+            throw new IllegalStateException("range " + getRange() + " is already applying entries");
+        }
+        isApplying = true;
+        member.getBarrier().beginTask();
+    }
+
+    void endApply() {
+        isApplying = false;
+        member.getBarrier().endTask();
+    }
+
+    /** See {@link ResidentRows#tryCopyRecords}. The replica must not be applying entries. */
+    boolean tryCopyRecords(List<Entry> entries, ResidentRows rows) {
+        return rows.tryCopyRecords(entries, state);
+    }
+
+    /** Applies entries to the rows of {@code reader}, on any thread. At most one batch is between this call and {@link #publishBatch}. */
     AppliedBatch applyEntries(
-            List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp, LargeEntryPermits.Permit permit) {
+            StoreReader reader,
+            List<Entry> entries,
+            WriteSet writes,
+            BooleanSupplier isTimeUp,
+            LongConsumer permitAcquirer) {
         try {
             AppliedBatch batch = new BatchApplier(
-                            store, state, environment.faults(), environment.counters(), permit::acquirePermit)
+                            reader, state, environment.faults(), environment.counters(), permitAcquirer)
                     .postponeSweep(skippedIndex)
                     .applyEntries(entries, writes, isTimeUp);
             pendingDeletes.prepareStoreWrite();

@@ -94,14 +94,8 @@ public final class ReplicaHost {
         this.imageLogTrimmer = new ImageLogTrimmer(environment.runtime(), environment.disk(), environment.counters());
         this.flusher = new StoreFlusher(environment.runtime(), store);
         this.durabilityTracker = new DurabilityTracker(store, flusher, this::listReplicas);
-        this.applyScheduler = new ApplyScheduler(
-                environment.runtime(),
-                raftHost.getStallDetector().getStoreTasks(),
-                store,
-                environment.queueBytes(),
-                environment.getAccount(MemoryUse.APPLY_TASKS),
-                environment.largeEntryPermits(),
-                environment.shortLivedValues());
+        this.applyScheduler =
+                new ApplyScheduler(environment, raftHost.getStallDetector().getStoreTasks(), store);
         this.checkpointer = new IdleCheckpointer(applyScheduler);
         this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, store, this::findReplica);

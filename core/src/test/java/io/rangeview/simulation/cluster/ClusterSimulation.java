@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.runtime.Urgency;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
@@ -9,6 +10,7 @@ import io.rangeview.simulation.serializability.TransactionTables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>every answer against the model in {@link History}: P1, P2, P5, I1 to I4 and I8; after a repair, P3 and I10;
  *   <li>every write to a view store with {@link ViewOrderChecker}: P4 and I6;
+ *   <li>every answer to a write and every live frame with {@link SendOrderChecker}, and that no loop reads a record that it has not predicted;
  *   <li>that no node reports drift or discards its disk unless that fault was injected, which exposes a break of I5 or
  *       I7 even if the cluster heals it;
  *   <li>in the scenarios that promise it, that no request is refused: P6;
@@ -75,6 +78,13 @@ final class ClusterSimulation {
         this.chunkDivisor = cluster.getShape().chunkDivisor();
         cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
         cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
+        cluster.enableSendOrderChecker();
+        cluster.setInlineUrgencies(
+                switch (Math.floorMod(seed, 7)) {
+                    case 0, 1 -> Set.of();
+                    case 2, 3 -> Set.of(Urgency.HIGH);
+                    default -> Set.of(Urgency.values());
+                });
         if (Math.floorMod(seed, 5) < 2) {
             cluster.enableRangeFiles();
         }

@@ -78,6 +78,7 @@ public final class Machine {
                 cluster.getNetwork(), getAddress(), disk, shape.identity().shardCount(), cluster.getLogOptions());
         process.getProcessor().setCostFactor(cluster.getCostFactor());
         process.setWorkerPressure(cluster.getWorkerPressure());
+        process.setInlineUrgencies(cluster.getInlineUrgencies());
         process.getClock().setWallClockOffsetMicros(wallClockOffsetMicros);
         cluster.getClockFaults().recordStart(wallClockOffsetMicros);
         process.setCorruptionHandler(this::handleCorruption);
@@ -277,10 +278,7 @@ public final class Machine {
 
     private void installDisk(SimulatedDisk newDisk) {
         disk = newDisk;
-        disk.getBaseStore().setWriteListener(writes -> {
-            cluster.getProofChecker().recordBaseWrites(this, writes);
-            cluster.getRangeDrift().recordBaseWrites(this, writes);
-        });
+        disk.getBaseStore().setWriteListener(writes -> cluster.recordBaseWrites(this, writes));
     }
 
     private MetadataOptions createMetadataOptions(ClusterShape shape) {

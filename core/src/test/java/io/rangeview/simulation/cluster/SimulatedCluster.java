@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.metadata.VersionSupport;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.runtime.Urgency;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.SimulatedDisk;
@@ -11,6 +12,7 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.History;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.log.RaftLogOptions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -18,7 +20,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +47,8 @@ public final class SimulatedCluster {
     private final List<Machine> machinesWithAllowedMarks = new ArrayList<>();
     private boolean hasRangeFiles;
     private double workerPressure;
+    private @Nullable SendOrderChecker sendOrderChecker;
+    private Set<Urgency> inlineUrgencies = Set.of();
     private long loggedEventCount;
     private boolean isDriftExpected;
     private boolean isPollingEnabled = true;
@@ -109,6 +115,18 @@ public final class SimulatedCluster {
                 .forEach(machine -> machine.getProcess().setWorkerPressure(pressure));
     }
 
+    /** Sets the work that the loops of all running and future processes do themselves. */
+    public void setInlineUrgencies(Set<Urgency> urgencies) {
+        inlineUrgencies = urgencies;
+        machines.stream()
+                .filter(Machine::isAlive)
+                .forEach(machine -> machine.getProcess().setInlineUrgencies(urgencies));
+    }
+
+    Set<Urgency> getInlineUrgencies() {
+        return inlineUrgencies;
+    }
+
     double getWorkerPressure() {
         return workerPressure;
     }
@@ -173,6 +191,9 @@ public final class SimulatedCluster {
     /** Fails if the node reports drift that nobody injected: self-healing must not hide a bug. */
     void checkStatus(Machine machine) {
         NodeStatus status = machine.getStatus();
+        if (status != null && status.counters().get("loop_blocking_reads") > 0) {
+            throw new AssertionError(machine + " has read a record on its loop that it had not predicted");
+        }
         if (status == null || isDriftExpected) {
             return;
         }
@@ -194,6 +215,21 @@ public final class SimulatedCluster {
 
     public RangeDrift getRangeDrift() {
         return rangeDrift;
+    }
+
+    /** Call it before the first write. */
+    public SendOrderChecker enableSendOrderChecker() {
+        sendOrderChecker =
+                new SendOrderChecker(this, new RangeLayout(getShape().identity().rangeCount()));
+        return sendOrderChecker;
+    }
+
+    void recordBaseWrites(Machine machine, WriteSet writes) {
+        proofChecker.recordBaseWrites(machine, writes);
+        rangeDrift.recordBaseWrites(machine, writes);
+        if (sendOrderChecker != null) {
+            sendOrderChecker.recordBaseWrites(machine, writes);
+        }
     }
 
     public ProofChecker getProofChecker() {

@@ -1,0 +1,107 @@
+package io.rangeview.table.replica;
+
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.metrics.Counters;
+import io.rangeview.raft.Entry;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.KeyBatch;
+import io.rangeview.storage.ResidentAccess;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.apply.ReadSet;
+import io.rangeview.table.state.RangeState;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of the records that one batch will read. Apply changes the {@link RangeState} in the middle of an entry, so it cannot give up at a miss.
+ * The records are therefore copied first, and no eviction can make apply wait for the disk. Any other read blocks on the store, is correct, and
+ * counts as {@link Counters.Counter#LOOP_BLOCKING_READS}. Reusable; not thread-safe.
+ */
+final class ResidentRows implements StoreReader {
+    private static final int MAX_KEY_COUNT = 128;
+
+    /** With {@link ReadSet#MAX_SMALL_WRITE_BYTES}, this bounds the time and memory of an entry on the loop. */
+    private static final int MAX_RECORD_BYTES = 64 << 10;
+
+    private static final int ABSENT_LENGTH = -1;
+
+    private final ResidentAccess access;
+    private final StoreReader store;
+    private final Counters counters;
+    private final ReadSet readSet = new ReadSet();
+    private final ByteSlice keySlice = new ByteSlice();
+    private final int[] recordOffsets = new int[MAX_KEY_COUNT];
+    private final int[] recordLengths = new int[MAX_KEY_COUNT];
+    private ByteWriter records = new ByteWriter();
+
+    ResidentRows(ResidentAccess access, StoreReader store, Counters counters) {
+        this.access = access;
+        this.store = store;
+        this.counters = counters;
+    }
+
+    /** Returns whether all of {@code entries}, which follow the position of {@code state}, are small and read only the records now copied. */
+    boolean tryCopyRecords(List<Entry> entries, RangeState state) {
+        readSet.clearKeys();
+        records.truncate(0);
+        KeyBatch keys = readSet.getKeys();
+        int keyIndex = 0;
+        for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
+            if (!readSet.addEntry(entries.get(entryIndex), state) || keys.getKeyCount() > MAX_KEY_COUNT) {
+                return false;
+            }
+            while (keyIndex < keys.getKeyCount()) {
+                if (!tryCopyRecord(keyIndex++)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        int keyIndex = family == Family.ROWS ? findKeyIndex(key) : -1;
+        if (keyIndex < 0) {
+            counters.increment(Counters.Counter.LOOP_BLOCKING_READS);
+            return store.get(family, key);
+        }
+        int offset = recordOffsets[keyIndex];
+        int length = recordLengths[keyIndex];
+        return length == ABSENT_LENGTH ? null : Arrays.copyOfRange(records.getArray(), offset, offset + length);
+    }
+
+    @Override
+    public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
+        counters.increment(Counters.Counter.LOOP_BLOCKING_READS);
+        return store.openIterator(family, start, end, isReversed, isBulkScan);
+    }
+
+    private boolean tryCopyRecord(int keyIndex) {
+        int offset = records.getLength();
+        ResidentAccess.Lookup lookup =
+                access.findRecord(Family.ROWS, readSet.getKeys().getKey(keyIndex, keySlice), records);
+        if (records.getLength() > MAX_RECORD_BYTES) {
+            records = new ByteWriter();
+            return false;
+        }
+        recordOffsets[keyIndex] = offset;
+        recordLengths[keyIndex] = lookup == ResidentAccess.Lookup.FOUND ? records.getLength() - offset : ABSENT_LENGTH;
+        return lookup != ResidentAccess.Lookup.NOT_RESIDENT;
+    }
+
+    private int findKeyIndex(byte[] key) {
+        KeyBatch keys = readSet.getKeys();
+        for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+            keys.getKey(keyIndex, keySlice);
+            int offset = keySlice.getOffset();
+            if (Arrays.equals(keySlice.getArray(), offset, offset + keySlice.getLength(), key, 0, key.length)) {
+                return keyIndex;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,69 @@
+package io.rangeview.simulation.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.runtime.Urgency;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.SendOrderChecker;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The loops apply small writes to resident rows, and leave everything else to the workers. */
+class InlineApplyTest {
+    private static final int ROW_COUNT = 200;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+
+    @Test
+    void appliesMostSmallWritesOnTheLoopsAndSendsInOrder() {
+        SendOrderChecker checker = cluster.getCluster().enableSendOrderChecker();
+
+        long inlineCount = countInlineEntries(Set.of(Urgency.values()), 10);
+
+        assertThat(inlineCount).isBetween(3L * ROW_COUNT / 2, 3L * ROW_COUNT - 1);
+        assertThat(checker.getAnswerCheckCount()).isGreaterThan(ROW_COUNT / 4);
+        assertThat(checker.getFrameCheckCount()).isGreaterThan(ROW_COUNT);
+    }
+
+    @Test
+    void leavesFollowersToTheWorkersWhileOnlyLeadersHaveABudget() {
+        assertThat(countInlineEntries(Set.of(Urgency.HIGH), 10)).isBetween(ROW_COUNT / 2L, (long) ROW_COUNT);
+    }
+
+    @Test
+    void leavesLargeWritesToTheWorkers() {
+        assertThat(countInlineEntries(Set.of(Urgency.values()), 20_000)).isZero();
+    }
+
+    @Test
+    void leavesWritesToTheWorkersWhileTheStoreHasNoRoom() {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        cluster.getCluster().setInlineUrgencies(Set.of(Urgency.values()));
+        Machine fullMachine = cluster.getMachine(0);
+        fullMachine.getDisk().getBaseStore().setNearWriteStall(true);
+
+        cluster.writeRows(cluster.getMachine(1), 20, 0, 10);
+
+        assertThat(cluster.getCounter(fullMachine, Counter.APPLIED_ENTRIES)).isPositive();
+        assertThat(cluster.getCounter(fullMachine, Counter.INLINE_APPLIED_ENTRIES))
+                .isZero();
+        assertThat(cluster.sumCounter(Counter.INLINE_APPLIED_ENTRIES)).isPositive();
+    }
+
+    private long countInlineEntries(Set<Urgency> urgencies, int manifestBytes) {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        cluster.getCluster().setInlineUrgencies(urgencies);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(
+                    cluster.getMachine(id % 3), id, List.of(ShipmentCluster.createUpsert(0, id, manifestBytes))));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(cluster.sumCounter(Counter.LOOP_BLOCKING_READS)).isZero();
+        return cluster.sumCounter(Counter.INLINE_APPLIED_ENTRIES);
+    }
+}
