@@ -21,14 +21,14 @@ public final class CorruptionException extends StorageException {
         super(message, cause);
     }
 
-    /** Records that a read of {@code file}, which is null if unknown, failed with EIO, and returns this exception. */
+    /** Records that a read of {@code file}, which is null if unknown, failed with a {@link ReadError}, and returns this exception. */
     public CorruptionException markAsReadError(@Nullable Path file) {
         isReadError = true;
         unreadableFile = file;
         return this;
     }
 
-    /** Returns whether a read failed with EIO. The data may then be intact, so nothing may be discarded for this exception alone. */
+    /** Returns whether a read failed with a {@link ReadError}. The data may then be intact, so nothing may be discarded for this exception alone. */
     public boolean isReadError() {
         return isReadError;
     }

@@ -2,29 +2,31 @@ package io.rangeview.storage;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the errors of files that a node has created, so that one error has one effect in every store and log. */
 public final class FileErrors {
-    /** Java and RocksDB report EIO only through this text of strerror. */
     public static final String EIO_MESSAGE = "Input/output error";
 
     public static final String ENOSPC_MESSAGE = "No space left on device";
+
+    private static final int ENOENT = 2;
 
     private FileErrors() {}
 
     /**
      * Returns a {@link CorruptionException} for a missing or truncated file, and one that {@linkplain CorruptionException#isReadError may
-     * be transient} for EIO.
+     * be transient} for a {@link ReadError}.
      *
      * @param file null for a file of the Raft log
      * @param storeDirectory null if the file belongs to no store
      */
     public static StorageException translateReadFailure(
             String message, IOException failure, @Nullable Path file, @Nullable Path storeDirectory) {
-        if (isEio(failure)) {
+        if (isReadError(failure)) {
             return new CorruptionException(message, failure)
                     .confineToStore(storeDirectory)
                     .markAsReadError(file);
@@ -42,8 +44,16 @@ public final class FileErrors {
                 : new StorageException(message, failure);
     }
 
-    public static boolean isEio(IOException failure) {
-        return String.valueOf(failure.getMessage()).contains(EIO_MESSAGE);
+    /** Returns the exception for the {@code errno} of a native call on {@code file}, with the type and text that the JDK gives it. */
+    public static IOException createFailure(int errno, Path file) {
+        return errno == ENOENT
+                ? new NoSuchFileException(file.toString())
+                : new IOException(ReadError.describeErrno(errno));
+    }
+
+    public static boolean isReadError(IOException failure) {
+        return ReadError.isNamedIn(String.valueOf(
+                failure instanceof FileSystemException named ? named.getReason() : failure.getMessage()));
     }
 
     /** Returns whether {@code failure} is ENOSPC or EDQUOT, which Java reports only through the text of strerror. */

@@ -24,7 +24,7 @@ public sealed interface StopReason {
     /** One store is damaged. The node replaces it, and keeps its id and its other data. */
     record DamagedStore(Path storeDirectory, DamageMark mark) implements StopReason {}
 
-    /** A read failed with EIO. Whether that is damage is not known yet. */
+    /** A read failed with an error of the device. Whether that is damage is not known yet. */
     record ReadError(CorruptionException error) implements StopReason {}
 
     /** The data is intact, and the node can continue when the disk has free space. */

@@ -17,7 +17,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.StampedLock;
@@ -29,8 +28,6 @@ import java.util.concurrent.locks.StampedLock;
 public final class NativeFile implements AutoCloseable {
     private static final int O_RDONLY = 0;
     private static final int EINTR = 4;
-    private static final int ENOENT = 2;
-    private static final int EIO = 5;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
@@ -179,12 +176,7 @@ public final class NativeFile implements AutoCloseable {
     }
 
     private StorageException createFailure(String operation, MemorySegment callState) {
-        int errno = callState.get(JAVA_INT, ERRNO_OFFSET);
-        IOException failure = switch (errno) {
-            case ENOENT -> new NoSuchFileException(path.toString());
-            case EIO -> new IOException(FileErrors.EIO_MESSAGE);
-            default -> new IOException("errno " + errno);
-        };
+        IOException failure = FileErrors.createFailure(callState.get(JAVA_INT, ERRNO_OFFSET), path);
         return FileErrors.translateReadFailure(
                 "cannot " + operation + " " + path + ": " + failure, failure, path, path.getParent());
     }

@@ -2,11 +2,12 @@ package io.rangeview.storage.rocks;
 
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileErrors;
+import io.rangeview.storage.ReadError;
 import io.rangeview.storage.StorageException;
 import java.nio.file.Path;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -15,7 +16,7 @@ final class RocksErrors {
     /** RocksDB names a file only in the text of its status. */
     private static final Pattern TABLE_FILE_NAME = Pattern.compile("\\d+\\.sst\\b");
 
-    private static final Pattern UNREADABLE_FILE_NAME = Pattern.compile("/([\\w.-]+): " + FileErrors.EIO_MESSAGE);
+    private static final Pattern UNREADABLE_FILE_NAME = Pattern.compile("/([\\w.-]+): (?=([^:]+))");
 
     private RocksErrors() {}
 
@@ -32,7 +33,7 @@ final class RocksErrors {
         boolean isCorruption = status != null && status.getCode() == Status.Code.Corruption;
         // RocksDB reports some read errors as corruption, such as those of a manifest.
         boolean isUnreadable = (detail.contains("While pread") || detail.contains("While reading") || isCorruption)
-                && detail.contains(FileErrors.EIO_MESSAGE);
+                && ReadError.isNamedIn(detail);
         if (isFileMissing || isUnreadable || isCorruption) {
             CorruptionException damage = new CorruptionException(
                             "the store in " + directory + " is damaged: " + detail, exception)
@@ -42,11 +43,18 @@ final class RocksErrors {
                             .results()
                             .map(MatchResult::group)
                             .toList());
-            Matcher fileName = UNREADABLE_FILE_NAME.matcher(detail);
-            return isUnreadable
-                    ? damage.markAsReadError(fileName.find() ? directory.resolve(fileName.group(1)) : null)
-                    : damage;
+            return isUnreadable ? damage.markAsReadError(findUnreadableFile(directory, detail)) : damage;
         }
         return new StorageException("the store in " + directory + " failed: " + detail, exception);
+    }
+
+    private static @Nullable Path findUnreadableFile(Path directory, String detail) {
+        return UNREADABLE_FILE_NAME
+                .matcher(detail)
+                .results()
+                .filter(match -> ReadError.isNamedIn(match.group(2)))
+                .map(match -> directory.resolve(match.group(1)))
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -22,6 +22,17 @@ final class RocksErrorsTest {
     }
 
     @Test
+    void aMediumErrorOfADirectReadIsAReadErrorOfItsFile() {
+        var failure = new RocksDBException("While pread offset 4096 len 262144: base/000012.sst: No data available");
+
+        assertThat(RocksErrors.translate(DIRECTORY, failure))
+                .isInstanceOfSatisfying(CorruptionException.class, damage -> {
+                    assertThat(damage.isReadError()).isTrue();
+                    assertThat(damage.getUnreadableFile()).isEqualTo(DIRECTORY.resolve("000012.sst"));
+                });
+    }
+
+    @Test
     void aFailedWriteDamagesNothing() {
         var failure = new RocksDBException("While appending to file: base/000013.sst: Input/output error");
 

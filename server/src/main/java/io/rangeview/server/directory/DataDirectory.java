@@ -350,13 +350,13 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** @throws CorruptionException that {@linkplain CorruptionException#isReadError is a read error} after EIO */
+    /** @throws CorruptionException that {@linkplain CorruptionException#isReadError is a read error} after an error of the device */
     static byte[] readFile(Path file) {
         try {
             return Files.readAllBytes(file);
         } catch (IOException exception) {
             String message = "cannot read " + file + ": " + exception;
-            throw FileErrors.isEio(exception)
+            throw FileErrors.isReadError(exception)
                     ? FileErrors.translateReadFailure(message, exception, file, null)
                     : new UncheckedIOException(message, exception);
         }

@@ -136,7 +136,7 @@ public final class ReadErrorCheck {
             } catch (NoSuchFileException _) {
                 return false;
             } catch (IOException failure) {
-                if (!FileErrors.isEio(failure)) {
+                if (!FileErrors.isReadError(failure)) {
                     throw new UncheckedIOException("cannot read " + file + ": " + failure, failure);
                 }
                 isolatedFailureCount = isDirectoryUsable(file) ? isolatedFailureCount + 1 : 0;
@@ -192,7 +192,7 @@ public final class ReadErrorCheck {
                 try {
                     return readChunkWithOption(file, offset, getDirectOption());
                 } catch (IOException | UnsupportedOperationException | ReflectiveOperationException failure) {
-                    if (failure instanceof IOException ioFailure && FileErrors.isEio(ioFailure)) {
+                    if (failure instanceof IOException ioFailure && FileErrors.isReadError(ioFailure)) {
                         throw ioFailure;
                     }
                     // The runtime or file system has no direct I/O, or offset is the unaligned end of the file.

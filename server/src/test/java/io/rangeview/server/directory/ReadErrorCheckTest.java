@@ -29,6 +29,7 @@ final class ReadErrorCheckTest {
     private int elapsedSeconds;
     private int readErrorSeconds;
     private int probeErrorSeconds;
+    private String readErrorMessage = FileErrors.EIO_MESSAGE;
     private String probeErrorMessage = FileErrors.EIO_MESSAGE;
     private boolean hasOtherMember = true;
 
@@ -55,6 +56,14 @@ final class ReadErrorCheckTest {
         readErrorSeconds = Integer.MAX_VALUE;
         probeErrorSeconds = Integer.MAX_VALUE;
         probeErrorMessage = "No space left on device";
+
+        assertThat(check.confirmDamage(createReadError())).isTrue();
+    }
+
+    @Test
+    void aLastingMediumErrorIsDamage() {
+        readErrorSeconds = Integer.MAX_VALUE;
+        readErrorMessage = "No data available";
 
         assertThat(check.confirmDamage(createReadError())).isTrue();
     }
@@ -195,7 +204,7 @@ final class ReadErrorCheckTest {
         @Override
         public int readChunk(Path file, long offset) throws IOException {
             if (offset == 1 && elapsedSeconds < readErrorSeconds) {
-                throw new IOException(FileErrors.EIO_MESSAGE);
+                throw new IOException(readErrorMessage);
             }
             return offset < 2 ? 1 : -1;
         }
