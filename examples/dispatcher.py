@@ -1,9 +1,14 @@
 """Moves one driver's shipments to another, and prints the second driver's list. See README.md."""
 
 import sys
+from pathlib import Path
 
 from cassandra import ConsistencyLevel
 from cassandra.cluster import Cluster, Session
+
+# An application has its own copy of rangeview.py.
+sys.path.append(str(Path(__file__).resolve().parent.parent / "client" / "python"))
+from rangeview import wrap_session
 
 
 def move_shipments(session: Session, old_driver: str, new_driver: str) -> None:
@@ -26,4 +31,4 @@ if __name__ == "__main__":
     if len(sys.argv) < 3:
         sys.exit("usage: dispatcher.py OLD_DRIVER NEW_DRIVER [ADDRESS]")
     with Cluster(sys.argv[3:] or ["127.0.0.1"], protocol_version=4) as cluster:
-        move_shipments(cluster.connect("dispatch"), sys.argv[1], sys.argv[2])
+        move_shipments(wrap_session(cluster.connect("dispatch")), sys.argv[1], sys.argv[2])

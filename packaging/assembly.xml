@@ -29,6 +29,8 @@
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
+        <include>client/node/*.js</include>
+        <include>client/python/*.py</include>
         <include>docs/**</include>
         <include>examples/*.*</include>
         <include>journal/**</include>

@@ -1,4 +1,4 @@
-# The Node driver reorders pipelined writes before it takes their timestamps (open)
+# The Node driver reorders pipelined writes before it takes their timestamps
 
 **Found by** an independent model tester (clients), with version 4.10.0. Release 0.4.0 gives the same results.
 
@@ -14,4 +14,10 @@ Both orders of a new and a known prepared statement sent `PREPARE`, the known on
 
 **Remedy.** With the `timestamp` option on each write, from one generator, 0 of 250 trials failed. The manual had promised the order without it, and now requires it.
 
-**Test.** `DriverIT.appliesPipelinedWritesOfTheNodeDriverInTheOrderOfTheirCalls` runs the real driver, and is expected to fail.
+**Fix.** A wrapper for each of the Node and Python drivers takes the timestamp at the call, and declares it with a random writer id, as the [client jar](../../design/client-jar.md) does. Python sessions of one host were one writer before.
+Timestamps do not order a condition, so that waits for the earlier writes to its partition, and holds up the later ones. `status` names a client whose connection has had two writes in flight without a declaration.
+
+**Rejected.** Sending every write of a partition in turn, as the ordered session does, needs its CQL parser. Without that, an application of text statements would get one write for each round trip.
+Blocking the Python caller is simpler than a queue, but deadlocks in a callback, from which `execute_concurrent` sends.
+
+**Tests.** `DriverIT.wrappersApplyPipelinedWritesInTheOrderOfTheirCalls`, `ClientAdvisorTest`. Without the wrapper, `appliesPipelinedWritesOfTheNodeDriverInTheOrderOfTheirCalls` is still expected to fail.

@@ -6,7 +6,9 @@ const assert = require('node:assert/strict');
 const {readFileSync} = require('node:fs');
 const {createInterface} = require('node:readline');
 const {setTimeout: sleep} = require('node:timers/promises');
+const {promisify} = require('node:util');
 const {Client, auth, errors, types} = require('cassandra-driver');
+const {wrapClient} = require('./rangeview');
 
 const NODE_COUNT = 3;
 const ROW_COUNT = 25;
@@ -143,6 +145,36 @@ async function checkPipelinedOrder(client) {
   assert.equal(owner, 'second', `the owner after the pipelined writes is ${owner}`);
 }
 
+/** Each row gets a plain write, a condition on it, and a plain write, in all forms and without awaiting any. */
+async function checkPipelinedConditions(client) {
+  const assign = 'UPDATE market.items SET owner = ? WHERE id = ?';
+  const reassign = "UPDATE market.items SET owner = 'second' WHERE id = ? IF owner = 'first'";
+  const forms = [
+    (query, params) => client.execute(query, params, PREPARED),
+    (query, params) => client.execute(params.reduce((text, value) => text.replace('?', formatLiteral(value)), query)),
+    (query, params) => client.batch([{query, params}], PREPARED),
+    (query, params) => promisify(client.execute)(`${query} /* ${params.at(-1)} */`, params, PREPARED),
+  ];
+  const ids = Array.from({length: forms.length ** 3}, (_, index) => 1000 + index);
+  const getForm = (id, position) => forms[Math.floor(id / forms.length ** position) % forms.length];
+  const results = await Promise.all(
+    ids.flatMap((id) => [
+      getForm(id, 0)(assign, ['first', id]),
+      getForm(id, 1)(reassign, [id]),
+      getForm(id, 2)(assign, ['third', id]),
+      getForm(id, 0)(assign, ['fourth', id]),
+    ]),
+  );
+
+  assert.equal(results.filter((result) => !result.wasApplied()).length, 0, 'conditions that were false');
+  const {rows} = await client.execute('SELECT owner FROM market.items WHERE id IN ?', [ids], PREPARED);
+  assert.deepEqual(new Set(rows.map((row) => row.owner)), new Set(['fourth']));
+}
+
+function formatLiteral(value) {
+  return typeof value === 'string' ? `'${value}'` : value;
+}
+
 function createClient(password) {
   return new Client({
     contactPoints: [address],
@@ -157,6 +189,8 @@ async function runChecks() {
     login: [checkLogin],
     statements: [createSchema, checkMetadata, checkErrors, checkValues, checkConditionalBatch, checkViewPaging],
     pipelined_order: [createSchema, checkPipelinedOrder],
+    wrapper: [wrapClient],
+    pipelined_conditions: [checkPipelinedOrder, checkPipelinedConditions],
     node_down: [checkWithoutContactPoint],
     node_restarted: [checkRestartedContactPoint],
   };

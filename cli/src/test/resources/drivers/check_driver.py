@@ -18,6 +18,7 @@ from cassandra.cluster import Cluster, NoHostAvailable
 from cassandra.connection import ConnectionException
 from cassandra.protocol import SyntaxException
 from cassandra.query import UNSET_VALUE, BatchStatement
+from rangeview import wrap_session
 
 NODE_COUNT = 3
 ROW_COUNT = 25
@@ -163,6 +164,35 @@ class DriverChecks:
                 with contextlib.suppress(WriteTimeout):
                     assert write.result().one().applied, f"the resend of {statement} reported an existing row"
             assert self.read_owner(-3) == "first"
+
+    def check_wrapper(self):
+        connect = Cluster.connect
+        Cluster.connect = lambda *arguments, **options: wrap_session(connect(*arguments, **options))
+
+    def check_pipelined_conditions(self):
+        """Each row gets a plain write, a condition on it, and a plain write, in all forms and without awaiting any."""
+        reassign = self.session.prepare("UPDATE fleet.trucks SET owner = 'second' WHERE id = ? IF owner = 'first'")
+
+        def execute_form(form, statement, values):
+            if form == 0:
+                return self.session.execute_async(statement, values)
+            if form == 1:
+                return self.session.execute_async(statement.query_string.replace("?", "%s"), values)
+            return self.session.execute_async(BatchStatement().add(statement, values))
+
+        truck_ids = range(1000, 1108)
+        conditions, writes = [], []
+        for truck_id in truck_ids:
+            form = 0 if truck_id < 1054 else truck_id
+            writes.append(execute_form(form % 3, self.assign, ["first", truck_id]))
+            conditions.append(execute_form(form // 3 % 3, reassign, [truck_id]))
+            writes.append(execute_form(form // 9 % 3, self.assign, ["third", truck_id]))
+
+        false_count = sum(not condition.result().one()[0] for condition in conditions)
+        assert false_count == 0, f"{false_count} conditions were false"
+        for write in writes:
+            write.result()
+        assert {self.read_owner(truck_id) for truck_id in truck_ids} == {"third"}
 
     def read_owner(self, truck_id):
         return self.session.execute("SELECT owner FROM fleet.trucks WHERE id = %s", [truck_id]).one().owner

@@ -1,5 +1,6 @@
 package io.rangeview.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rangeview.cli.fixture.DriverScript;
@@ -65,6 +66,31 @@ class DriverIT {
         }
     }
 
+    @Test
+    void wrappersApplyPipelinedWritesInTheOrderOfTheirCalls() throws Exception {
+        assumeTrue(DriverScript.isSuccessful("command -v npm"), "npm is not installed");
+        assumeTrue(DriverScript.isPythonDriverInstalled(), "python3-cassandra is not installed");
+        installScripts();
+
+        try (var cluster = ProcessCluster.startCluster("wrappers", 3, 8, ProcessCluster.REQUIRE_CREDENTIALS);
+                var nodeDriver = startScript(cluster, "node", "check-driver.js");
+                var pythonDriver = startScript(cluster, DriverScript.PYTHON, "check_driver.py")) {
+            for (DriverScript driver : List.of(nodeDriver, pythonDriver)) {
+                driver.runCheck("wrapper");
+                driver.runCheck("login");
+                driver.runCheck("statements");
+                driver.runCheck("pipelined_conditions");
+            }
+            pythonDriver.runCheck("resent_write");
+
+            assertThat(cluster.runCommand("status", "--cluster-directory", cluster.getClusterDirectory())
+                            .assertSuccess()
+                            .output())
+                    .containsPattern("the Python driver on .* can lose acknowledged writes")
+                    .doesNotContain("concurrent writes");
+        }
+    }
+
     private static DriverScript startScript(ProcessCluster cluster, String interpreter, String scriptName)
             throws IOException {
         return new DriverScript(
@@ -81,6 +107,10 @@ class DriverIT {
             try (InputStream resource = DriverIT.class.getResourceAsStream("/drivers/" + name)) {
                 Files.copy(resource, SCRIPT_DIRECTORY.resolve(name), StandardCopyOption.REPLACE_EXISTING);
             }
+        }
+        for (String name : List.of("node/rangeview.js", "python/rangeview.py")) {
+            Path wrapper = Path.of("..", "client", name);
+            Files.copy(wrapper, SCRIPT_DIRECTORY.resolve(wrapper.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
         Launcher.runProcess(new ProcessBuilder("npm", "install", "--ignore-scripts", "--no-audit", "--no-fund")
                         .directory(SCRIPT_DIRECTORY.toFile()))

@@ -1,5 +1,6 @@
 package io.rangeview.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.codec.FeatureVersions;
@@ -88,8 +89,13 @@ public record NodeStatus(
             long certificateExpiryMillis,
             DiskState disk,
             int latestFeatureVersion,
-            @Nullable RangeMigration migration) {
+            @Nullable RangeMigration migration,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> clientHints) {
         public static final ProcessState UNKNOWN = new ProcessState("", 0, 0, 0);
+
+        public ProcessState {
+            clientHints = Objects.requireNonNullElse(clientHints, List.of()); // Release 0.5.0 sends none.
+        }
 
         public ProcessState(String version, long memoryBytes, long memoryLimitBytes, long certificateExpiryMillis) {
             this(
@@ -99,7 +105,8 @@ public record NodeStatus(
                     certificateExpiryMillis,
                     DiskState.UNKNOWN,
                     FeatureVersions.SUPPORTED.latest(),
-                    null);
+                    null,
+                    List.of());
         }
 
         public ProcessState withDiskState(DiskState newDisk) {
@@ -110,7 +117,8 @@ public record NodeStatus(
                     certificateExpiryMillis,
                     newDisk,
                     latestFeatureVersion,
-                    migration);
+                    migration,
+                    clientHints);
         }
 
         public ProcessState withMigration(@Nullable RangeMigration newMigration) {
@@ -121,7 +129,20 @@ public record NodeStatus(
                     certificateExpiryMillis,
                     disk,
                     latestFeatureVersion,
-                    newMigration);
+                    newMigration,
+                    clientHints);
+        }
+
+        public ProcessState withClientHints(List<String> hints) {
+            return new ProcessState(
+                    version,
+                    memoryBytes,
+                    memoryLimitBytes,
+                    certificateExpiryMillis,
+                    disk,
+                    latestFeatureVersion,
+                    migration,
+                    hints);
         }
     }
 

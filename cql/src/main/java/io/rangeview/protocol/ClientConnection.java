@@ -115,6 +115,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         });
     }
 
+    /** As in {@link ClientAdvisor}. Thread-safe. */
+    @Nullable
+    String getHint() {
+        return session.getHint();
+    }
+
     /** As in {@link StopNotices}. Thread-safe. */
     boolean mayLackNodes() {
         return stopNotices.mayLackNodes();

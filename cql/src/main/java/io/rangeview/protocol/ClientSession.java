@@ -88,6 +88,7 @@ final class ClientSession {
     private Driver driver = Driver.OTHER;
     private boolean isShed;
     private ClientState client;
+    private volatile ClientAdvisor advisor = new ClientAdvisor(new DriverRelease("", ""), "-");
 
     ClientSession(
             ServerContext server,
@@ -127,6 +128,12 @@ final class ClientSession {
 
     String getClientAddress() {
         return client.address();
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    String getHint() {
+        return advisor.getHint();
     }
 
     boolean isReady() {
@@ -234,6 +241,7 @@ final class ClientSession {
             refuseStatement(header, "the node has reached its limit of unfinished writes");
         } else {
             boolean usesRoleLease = client.roleName() != null && !client.isSuperuser();
+            advisor.recordWrite(request);
             requests.startWrite(
                     request,
                     client,
@@ -298,6 +306,7 @@ final class ClientSession {
             @Nullable Object result,
             @Nullable Throwable failure) {
         requests.finishRequest(request);
+        advisor.recordAnswer(request);
         int rowBytes = result instanceof QueryResult.Rows rows ? ResponseEncoder.countRowBytes(rows) : 0;
         readWindow.recordResponse(header.streamId(), rowBytes);
         try {
@@ -420,6 +429,7 @@ final class ClientSession {
         if (clientId != null) {
             client = createClient(clientId, client.address());
         }
+        advisor = new ClientAdvisor(release, client.address());
         requests.setDriver(driver, clientId != null);
         if (release.reusesUnansweredStreamIds()) {
             lateResponseGuard.enableChecks();

@@ -3,6 +3,7 @@ package io.rangeview.protocol;
 import com.datastax.oss.protocol.internal.response.Event;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -41,6 +42,16 @@ final class ConnectionRegistry {
 
     void closeConnectionsWhenIdle() {
         connections.forEach(ClientConnection::closeWhenIdle);
+    }
+
+    List<String> listHints() {
+        return connections.stream()
+                .map(ClientConnection::getHint)
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .limit(CqlServer.MAX_CLIENT_HINT_COUNT)
+                .toList();
     }
 
     boolean isEmpty() {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * StatementDispatcher}; its response through {@link ResponseWriter} and {@link ResponseQueue}.
  */
 public final class CqlServer implements AutoCloseable {
+    public static final int MAX_CLIENT_HINT_COUNT = 8;
+
     /**
      * A client with this application name gets {@code Unavailable} and timeouts as {@code ServerError}, whose text the
      * Java driver shows. It must not retry a write after one.
@@ -136,6 +138,11 @@ public final class CqlServer implements AutoCloseable {
 
     public long getRefusalCount(RefusalCause cause) {
         return context.errors().getRefusalCount(cause);
+    }
+
+    /** Returns one sentence for each of the first connected clients that can lose or reorder their writes. */
+    public List<String> listClientHints() {
+        return context.connections().listHints();
     }
 
     public int getInFlightRequestCount() {

@@ -75,6 +75,12 @@ class ReleaseArchiveIT {
                     "python3-cassandra is not installed");
             assertThat(runScript(PYTHON + " examples/dispatcher.py ben cai " + address))
                     .contains("shipment 3 moved", "cai: shipment 2 from south");
+
+            assumeTrue(runScript("command -v npm > /dev/null || echo missing").isEmpty(), "npm is not installed");
+            assertThat(runScript(
+                            "npm install --no-save --ignore-scripts --no-audit --no-fund --prefix examples cassandra-driver@4.10.0"
+                                    + " && node examples/dispatcher.js cai dan " + address))
+                    .contains("shipment 3 moved", "dan: shipment 2 from south");
         } finally {
             if (LocalCluster.containsCluster(directory.resolve("cluster"))) {
                 LocalCluster.openCluster(directory.resolve("cluster")).deleteCluster();

@@ -100,6 +100,7 @@ final class NodeInstance {
     private volatile boolean isRemovedAsDead;
     private volatile IntSupplier activeFeatureVersion = () -> 0;
     private volatile ToLongFunction<RefusalCause> refusalCounts = _ -> 0;
+    private volatile Supplier<List<String>> clientHints = List::of;
 
     NodeInstance(
             NodeConfiguration configuration,
@@ -337,6 +338,7 @@ final class NodeInstance {
                         processState,
                         (status, process) -> status.withProcess(
                                 process.withDiskState(diskMeter.getDiskState())
+                                        .withClientHints(clientHints.get())
                                         .withMigration(storage.awaitStores()
                                                 .getBaseRouter()
                                                 .getMigration()),
@@ -508,6 +510,7 @@ final class NodeInstance {
                 runtime.getLoops().getFirst().getSocketProvider().serverChannelFactory(),
                 options);
         refusalCounts = server::getRefusalCount;
+        clientHints = server::listClientHints;
         openResources.push(() -> drainCqlServer(server));
         try {
             server.start();

@@ -8,6 +8,7 @@ import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.security.NodeSecurity;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,8 @@ final class ProcessInspector {
                 security == null ? 0 : security.certificateExpiry().toEpochMilli(),
                 NodeStatus.DiskState.UNKNOWN,
                 featureVersions.latest(),
-                null);
+                null,
+                List.of());
         ClusterHints.listProcessHints(process, Instant.now()).forEach(hint -> LOGGER.warn("On this node, {}", hint));
         return process;
     }

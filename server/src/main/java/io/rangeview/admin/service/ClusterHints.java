@@ -11,6 +11,7 @@ import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.protocol.CqlServer;
 import io.rangeview.schema.EncryptionOptions;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.RangeMigration;
@@ -82,6 +83,12 @@ public final class ClusterHints {
             hints.add(upgrade.describeState());
         }
         findMigrationHint(statuses.values()).ifPresent(hints::add);
+        statuses.values().stream()
+                .flatMap(status -> status.process().clientHints().stream())
+                .distinct()
+                .sorted()
+                .limit(CqlServer.MAX_CLIENT_HINT_COUNT)
+                .forEach(hints::add);
         for (Member member : metadata.members()) {
             NodeStatus status = statuses.get(member.getId());
             if (status != null) {

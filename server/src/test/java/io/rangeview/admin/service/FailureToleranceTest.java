@@ -19,7 +19,10 @@ final class FailureToleranceTest {
     void replicaOnAFullDiskDoesNotCount() {
         var disk = new NodeStatus.DiskState(1L << 30, 0, 0, DiskLevel.FULL, false);
         node.statuses.put(
-                3L, node.statuses.get(3L).withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null), 0));
+                3L,
+                node.statuses
+                        .get(3L)
+                        .withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null, List.of()), 0));
 
         assertThat(buildStatus().replication().toleratedFailureCount()).isZero();
     }
@@ -61,7 +64,7 @@ final class FailureToleranceTest {
         node.statuses.put(
                 6L,
                 FakeNode.createStatus(6, List.of(), List.of())
-                        .withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null), 30 << 20));
+                        .withProcess(new NodeStatus.ProcessState("", 0, 0, 0, disk, 0, null, List.of()), 30 << 20));
 
         assertThat(buildStatus().replication().toleratedFailureCount()).isEqualTo(1);
     }

@@ -55,7 +55,7 @@ final class RangeOverrideTest {
         reportLogsWithoutAMajority(new NodeStatus.Replica(1, false, false, 0, 0, 0, 0, 0, true));
         node.replicas = List.of(2L, 3L, 4L);
         node.witnesses = List.of(1L, 5L);
-        var process = new NodeStatus.ProcessState("0.4.0", 0, 0, 0, NodeStatus.DiskState.UNKNOWN, 6, null);
+        var process = new NodeStatus.ProcessState("0.4.0", 0, 0, 0, NodeStatus.DiskState.UNKNOWN, 6, null, List.of());
         node.statuses.put(1L, node.statuses.get(1L).withProcess(process, 0));
 
         assertThatThrownBy(() -> operations.overrideRange(1, "127.0.0.2", false))
