@@ -1,7 +1,6 @@
 package io.rangeview.replication;
 
 import io.rangeview.raft.Message;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,15 +13,17 @@ final class CommitStallDetector {
     private long commitIndex;
     private long lastOfferedIndex;
 
-    /** Since when a commit beyond {@code commitIndex} is expected. */
-    private OptionalLong waitStartNanos = OptionalLong.empty();
+    /** Whether a commit beyond {@code commitIndex} is expected, and since when. */
+    private boolean isWaiting;
+
+    private long waitStartNanos;
 
     void recordAppend(Message.Append append, long nowNanos) {
         lastOfferedIndex = Math.max(
                 lastOfferedIndex, append.previous().index() + append.entries().size());
         if (append.commitIndex() > commitIndex) {
             commitIndex = append.commitIndex();
-            waitStartNanos = OptionalLong.empty();
+            isWaiting = false;
         }
         if (lastOfferedIndex > commitIndex) {
             expectCommit(nowNanos);
@@ -31,12 +32,13 @@ final class CommitStallDetector {
 
     /** A follower that is far behind is not offered the uncommitted entries, so the loss of a voter must start the timeout too. */
     void expectCommit(long nowNanos) {
-        if (waitStartNanos.isEmpty()) {
-            waitStartNanos = OptionalLong.of(nowNanos);
+        if (!isWaiting) {
+            isWaiting = true;
+            waitStartNanos = nowNanos;
         }
     }
 
     boolean isCommitStalled(long nowNanos) {
-        return waitStartNanos.isPresent() && nowNanos - waitStartNanos.getAsLong() >= STALL_TIMEOUT_NANOS;
+        return isWaiting && nowNanos - waitStartNanos >= STALL_TIMEOUT_NANOS;
     }
 }

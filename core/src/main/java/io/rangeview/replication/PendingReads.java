@@ -25,7 +25,11 @@ final class PendingReads {
     private final ArrayDeque<Read> finishedReads = new ArrayDeque<>();
     private long tickCount;
 
+    /** The reads in both queues. Each flush of a group asks, and mostly finds none. */
+    private int readCount;
+
     void addRead(long readId, LongConsumer callback) {
+        readCount++;
         waitingReads.addLast(new Read(readId, tickCount + TIMEOUT_TICKS, callback));
     }
 
@@ -44,6 +48,9 @@ final class PendingReads {
     /** Returns whether there are callbacks to run. */
     boolean handleTick() {
         tickCount++;
+        if (readCount == 0) {
+            return false;
+        }
         while (!waitingReads.isEmpty() && waitingReads.getFirst().deadlineTick < tickCount) {
             finishedReads.addLast(waitingReads.removeFirst());
         }
@@ -51,8 +58,12 @@ final class PendingReads {
     }
 
     void runCallbacks() {
+        if (readCount == 0) {
+            return;
+        }
         for (int remainingCount = finishedReads.size(); remainingCount > 0; remainingCount--) {
             Read read = finishedReads.removeFirst();
+            readCount--;
             read.callback.accept(read.readIndex);
         }
     }

@@ -22,6 +22,10 @@ final class GroupIndex {
     private long baseIndex;
     private long baseTerm;
     private long lastIndex;
+
+    /** The term at {@code lastIndex}. Each append needs it, and {@code termStarts} would cost three cache misses. */
+    private long lastTerm;
+
     private long durableIndex;
     private long replicatedIndex;
     private long pinnedIndex = Long.MAX_VALUE;
@@ -36,11 +40,13 @@ final class GroupIndex {
             records.truncate(records.countBeforeIndex(firstIndex));
             termStarts.removeIf(start -> start.index() >= firstIndex);
             membershipEntries.removeIf(entry -> entry.index() >= firstIndex);
+            lastTerm = termStarts.isEmpty() ? baseTerm : termStarts.getLast().term();
         }
         records.add(firstIndex, location);
         for (Entry entry : entries) {
-            if (termStarts.isEmpty() || termStarts.getLast().term() != entry.term()) {
+            if (entry.index() == baseIndex + 1 || entry.term() != lastTerm) {
                 termStarts.add(new TermStart(entry.index(), entry.term()));
+                lastTerm = entry.term();
             }
             if (entry.type() == EntryType.MEMBERSHIP) {
                 membershipEntries.add(entry);
@@ -56,6 +62,7 @@ final class GroupIndex {
         membershipEntries.clear();
         baseIndex = index;
         baseTerm = term;
+        lastTerm = term;
         lastIndex = index;
         release(index, index);
         changeCount++;
@@ -120,6 +127,9 @@ final class GroupIndex {
 
     /** Returns the term at {@code index}, which is at least {@code baseIndex}. */
     long getTerm(long index) {
+        if (index >= lastIndex) {
+            return lastTerm;
+        }
         for (int position = termStarts.size() - 1; position >= 0; position--) {
             if (termStarts.get(position).index() <= index) {
                 return termStarts.get(position).term();

@@ -2,22 +2,30 @@ package io.rangeview.storage.log;
 
 import java.util.Arrays;
 
-/** The first entry index and the location of each append record of one group. Both ascend. 20 bytes per record. */
+/**
+ * The first entry index and the location of each append record of one group. Both ascend. A row is five consecutive integers, so that an append
+ * touches one cache line.
+ */
 final class RecordTable {
     private static final int MIN_CAPACITY = 16;
 
-    private long[] firstIndexes = new long[MIN_CAPACITY];
-    private long[] positions = new long[MIN_CAPACITY];
-    private int[] lengths = new int[MIN_CAPACITY];
+    // The columns of a row. An index has two, and so has a position: its segment's sequence, then its offset.
+    private static final int INDEX_COLUMN = 0;
+    private static final int POSITION_COLUMN = 2;
+    private static final int LENGTH_COLUMN = 4;
+    private static final int COLUMN_COUNT = 5;
+
+    private int[] cells = new int[MIN_CAPACITY * COLUMN_COUNT];
+    private int capacity = MIN_CAPACITY;
     private int size;
 
     void add(long firstIndex, RecordLocation location) {
-        if (size == firstIndexes.length) {
+        if (size == capacity) {
             reallocate(0);
         }
-        firstIndexes[size] = firstIndex;
-        positions[size] = location.sequence() << Integer.SIZE | location.offset();
-        lengths[size] = location.length();
+        setLong(size, INDEX_COLUMN, firstIndex);
+        setLong(size, POSITION_COLUMN, location.sequence() << Integer.SIZE | location.offset());
+        cells[size * COLUMN_COUNT + LENGTH_COLUMN] = location.length();
         size++;
     }
 
@@ -26,21 +34,22 @@ final class RecordTable {
     }
 
     long getFirstIndex(int row) {
-        return firstIndexes[row];
+        return getLong(row, INDEX_COLUMN);
     }
 
     RecordLocation getLocation(int row) {
-        return new RecordLocation(positions[row] >>> Integer.SIZE, (int) positions[row], lengths[row]);
+        long position = getLong(row, POSITION_COLUMN);
+        return new RecordLocation(position >>> Integer.SIZE, (int) position, cells[row * COLUMN_COUNT + LENGTH_COLUMN]);
     }
 
     /** Returns the number of records whose first entry is below {@code index}. */
     int countBeforeIndex(long index) {
-        return countBelow(firstIndexes, index);
+        return countBelow(INDEX_COLUMN, index);
     }
 
     /** Returns the number of records in segments below {@code sequence}. */
     int countBeforeSegment(long sequence) {
-        return countBelow(positions, sequence << Integer.SIZE);
+        return countBelow(POSITION_COLUMN, sequence << Integer.SIZE);
     }
 
     void truncate(int newSize) {
@@ -51,16 +60,34 @@ final class RecordTable {
         reallocate(rowCount);
     }
 
-    private int countBelow(long[] values, long bound) {
-        int result = Arrays.binarySearch(values, 0, size, bound);
-        return result >= 0 ? result : -result - 1;
+    private int countBelow(int column, long bound) {
+        int lowRow = 0;
+        int highRow = size;
+        while (lowRow < highRow) {
+            int middleRow = (lowRow + highRow) >>> 1;
+            if (getLong(middleRow, column) < bound) {
+                lowRow = middleRow + 1;
+            } else {
+                highRow = middleRow;
+            }
+        }
+        return lowRow;
+    }
+
+    private long getLong(int row, int column) {
+        int cellIndex = row * COLUMN_COUNT + column;
+        return (long) cells[cellIndex] << Integer.SIZE | Integer.toUnsignedLong(cells[cellIndex + 1]);
+    }
+
+    private void setLong(int row, int column, long value) {
+        int cellIndex = row * COLUMN_COUNT + column;
+        cells[cellIndex] = (int) (value >>> Integer.SIZE);
+        cells[cellIndex + 1] = (int) value;
     }
 
     private void reallocate(int firstRow) {
         size -= firstRow;
-        int end = firstRow + MIN_CAPACITY + size + size / 2;
-        firstIndexes = Arrays.copyOfRange(firstIndexes, firstRow, end);
-        positions = Arrays.copyOfRange(positions, firstRow, end);
-        lengths = Arrays.copyOfRange(lengths, firstRow, end);
+        capacity = MIN_CAPACITY + size + size / 2;
+        cells = Arrays.copyOfRange(cells, firstRow * COLUMN_COUNT, (firstRow + capacity) * COLUMN_COUNT);
     }
 }

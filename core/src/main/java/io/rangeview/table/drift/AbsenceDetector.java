@@ -18,6 +18,7 @@ public final class AbsenceDetector {
 
     private final Map<Long, Long> firstIndexesByVoterId = new HashMap<>();
     private long lastReportNanos;
+    private boolean hasAnswered;
 
     public AbsenceDetector(long nowNanos) {
         this.lastReportNanos = nowNanos;
@@ -27,14 +28,14 @@ public final class AbsenceDetector {
     public OptionalLong addReport(long voterId, long index, long nowNanos) {
         if (nowNanos - lastReportNanos >= MIN_SILENCE_NANOS) {
             firstIndexesByVoterId.clear();
+            hasAnswered = false;
         }
         lastReportNanos = nowNanos;
-        if (firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT) {
+        if (hasAnswered) {
             return OptionalLong.empty();
         }
         firstIndexesByVoterId.putIfAbsent(voterId, index);
-        return firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT
-                ? OptionalLong.of(Collections.min(firstIndexesByVoterId.values()))
-                : OptionalLong.empty();
+        hasAnswered = firstIndexesByVoterId.size() == REQUIRED_VOTER_COUNT;
+        return hasAnswered ? OptionalLong.of(Collections.min(firstIndexesByVoterId.values())) : OptionalLong.empty();
     }
 }

@@ -123,6 +123,10 @@ public final class DriftDetector {
     private long reportedIndex;
 
     private long mismatchIndex;
+
+    /** While it is false, no voter is contradicting or outvoted, and a report touches no collection. */
+    private boolean hasSeenMismatch;
+
     private @Nullable Audit audit;
 
     /** Those of this replica's audit. Empty without a dispute. */
@@ -214,7 +218,9 @@ public final class DriftDetector {
     /** Takes what a report says about its sender, as soon as it arrives. */
     public void recordSenderState(long senderId, ChainReport report) {
         peerDamage.recordTables(senderId, report.damagedTables());
-        contradictions.replace(senderId, report.auditResult());
+        if (hasSeenMismatch) {
+            contradictions.replace(senderId, report.auditResult());
+        }
         if (local.getMembership().isVoter(senderId)) {
             survivor.endSilence();
         }
@@ -266,7 +272,7 @@ public final class DriftDetector {
                 sendMajorityChain(senderId);
             }
         } else if (report.chain() == ownChain) {
-            if (report.index() >= mismatchIndex) {
+            if (hasSeenMismatch && report.index() >= mismatchIndex) {
                 peerDamage.recordMatch(senderId);
             }
             addMatch(senderId, new Match(report.index(), ownChain));
@@ -359,7 +365,7 @@ public final class DriftDetector {
     private void addMatch(long voterId, Match match) {
         long previousIndex = getVerifiedIndex();
         matches.addMatch(voterId, match, local.getMembership());
-        if (!contradictions.isEmpty() && !isDisputed()) {
+        if (hasSeenMismatch && !contradictions.isEmpty() && !isDisputed()) {
             contradictions.clear();
             candidateIndexes = List.of();
             peerCandidateIndexes = List.of();
@@ -379,6 +385,7 @@ public final class DriftDetector {
     /** A mismatch alone changes no rows, as either side may be wrong. Each side sends its last majority chain, which the other may contradict. */
     private void handleMismatch(long senderId, ChainReport report) {
         boolean wasDisputed = isDisputed();
+        hasSeenMismatch = true;
         mismatchIndex = Math.max(mismatchIndex, report.index());
         sendMajorityChain(senderId);
         if (report.index() <= getMajorityIndex()) {

@@ -1,5 +1,6 @@
 package io.rangeview.table.drift;
 
+import io.rangeview.runtime.ShardRuntime;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +22,10 @@ public final class PeerDamage {
 
     /** The voters, this one included, whose chain differs from a majority's, and has not matched since. */
     private final Set<Long> outvotedIds = new HashSet<>();
+
+    // Two peers whose latest report named no damage. Nearly every report repeats that, and need not touch the map.
+    private long firstIntactId;
+    private long secondIntactId;
 
     PeerDamage(long nodeId) {
         this.nodeId = nodeId;
@@ -65,7 +70,12 @@ public final class PeerDamage {
     }
 
     void recordTables(long peerId, DamagedTables tables) {
+        if (tables.isEmpty() && (peerId == firstIntactId || peerId == secondIntactId)) {
+            return;
+        }
         damageByNodeId.put(peerId, tables);
+        secondIntactId = tables.isEmpty() ? firstIntactId : ShardRuntime.NO_NODE;
+        firstIntactId = tables.isEmpty() ? peerId : ShardRuntime.NO_NODE;
     }
 
     void markOutvoted(long voterId) {

@@ -1,9 +1,9 @@
 package io.rangeview.table.replica;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 
 /** The indexes at which the leader's time in a replica's latest batches reached another second. Any thread may read them. */
 final class AppliedSeconds {
@@ -12,20 +12,26 @@ final class AppliedSeconds {
     /** The newest is first. */
     private volatile List<Boundary> boundaries;
 
+    /** Those of the newest boundary. Only the thread that applies the range uses it. */
+    private long latestSeconds;
+
     private record Boundary(long index, long seconds) {}
 
     AppliedSeconds(long index, long leaderTimeMicros) {
-        boundaries = List.of(new Boundary(index, TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros)));
+        latestSeconds = TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
+        boundaries = List.of(new Boundary(index, latestSeconds));
     }
 
     /** Call this before the store has the batch. */
     void addBatch(long lastIndex, long leaderTimeMicros) {
         long seconds = TimeUnit.MICROSECONDS.toSeconds(leaderTimeMicros);
-        List<Boundary> oldBoundaries = boundaries;
-        if (seconds != oldBoundaries.getFirst().seconds()) {
-            boundaries = Stream.concat(Stream.of(new Boundary(lastIndex, seconds)), oldBoundaries.stream())
-                    .limit(MAX_BOUNDARY_COUNT)
-                    .toList();
+        if (seconds != latestSeconds) {
+            latestSeconds = seconds;
+            List<Boundary> oldBoundaries = boundaries;
+            List<Boundary> newBoundaries = new ArrayList<>(MAX_BOUNDARY_COUNT);
+            newBoundaries.add(new Boundary(lastIndex, seconds));
+            newBoundaries.addAll(oldBoundaries.subList(0, Math.min(oldBoundaries.size(), MAX_BOUNDARY_COUNT - 1)));
+            boundaries = newBoundaries;
         }
     }
 

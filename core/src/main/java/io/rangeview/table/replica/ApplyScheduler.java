@@ -16,8 +16,10 @@ import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.ApplyScratch;
 import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.entry.RangeSchema;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -70,6 +72,9 @@ final class ApplyScheduler {
     private final @Nullable LoopApplier loopApplier;
     private final LoopQueue leaderLoopQueue;
     private final LoopQueue followerLoopQueue;
+
+    /** A stack, so that the next task gets the buffers that are most likely in a CPU's cache. */
+    private final ArrayDeque<ApplyScratch> idleScratches = new ArrayDeque<>();
 
     private long estimatedTaskBytes;
 
@@ -213,7 +218,9 @@ final class ApplyScheduler {
                 queue.lastTaskStartNanos = runtime.getNowNanos();
                 long reservedBytes = Math.min(estimatedTaskBytes, maxRunningBytes / 2);
                 memory.addBytes(reservedBytes);
-                queue.workers.submit(() -> applyWork(works), result -> {
+                ApplyScratch scratch = idleScratches.isEmpty() ? ApplyScratch.createReusable() : idleScratches.pop();
+                queue.workers.submit(() -> applyWork(works, scratch), result -> {
+                    idleScratches.push(scratch);
                     memory.releaseBytes(reservedBytes);
                     finishTask(queue, works, result);
                 });
@@ -248,14 +255,14 @@ final class ApplyScheduler {
         return works;
     }
 
-    private TaskResult applyWork(List<Work> works) {
+    private TaskResult applyWork(List<Work> works, ApplyScratch scratch) {
         try (LargeEntryPermits.Permit permit = largeEntryPermits.createPermit()) {
-            return applyWork(works, permit);
+            return applyWork(works, permit, scratch);
         }
     }
 
     /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
-    private TaskResult applyWork(List<Work> works, LargeEntryPermits.Permit permit) {
+    private TaskResult applyWork(List<Work> works, LargeEntryPermits.Permit permit, ApplyScratch scratch) {
         prefetchRows(works);
         WriteSet writes = new WriteSet();
         List<AppliedWork> appliedWorks = new ArrayList<>(works.size());
@@ -275,7 +282,7 @@ final class ApplyScheduler {
                 appliedWorks.clear();
                 lastAnswerNanos = runtime.getNowNanos();
             }
-            appliedWorks.add(applyEntries(work, writes, isTimeUp, permit));
+            appliedWorks.add(applyEntries(work, writes, isTimeUp, permit, scratch));
             CheckedRead<AppliedBatch> batch = appliedWorks.getLast().batch();
             byteCount += batch.value() == null ? 0 : batch.value().countResultBytes();
         } while (appliedCount < works.size()
@@ -291,11 +298,16 @@ final class ApplyScheduler {
     }
 
     private AppliedWork applyEntries(
-            Work work, WriteSet writes, BooleanSupplier isTimeUp, LargeEntryPermits.Permit permit) {
+            Work work,
+            WriteSet writes,
+            BooleanSupplier isTimeUp,
+            LargeEntryPermits.Permit permit,
+            ApplyScratch scratch) {
         long startNanos = runtime.getNowNanos();
         // The feeds have the same limit. Deltas that they would drop must not wait for the loop without a permit.
         CheckedRead<AppliedBatch> batch = CheckedRead.run(() -> work.replica()
-                .applyEntries(work.replica().getStore(), work.entries(), writes, isTimeUp, permit::acquirePermit)
+                .applyEntries(
+                        work.replica().getStore(), work.entries(), writes, isTimeUp, permit::acquirePermit, scratch)
                 .limitDeltas(maxRunningBytes));
         return new AppliedWork(work.replica(), batch, runtime.getNowNanos() - startNanos);
     }

@@ -17,6 +17,7 @@ import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.ApplyScratch;
 import io.rangeview.table.apply.BatchApplier;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
@@ -443,8 +444,8 @@ public final class BaseReplica {
 
     /** Passes the delta chain at an applied {@code index} to {@code callback}, or null if that is no longer known. */
     public void findChain(long index, Consumer<@Nullable Long> callback) {
-        if (index >= openingIndex && index > getAppliedIndex() - CHAIN_HISTORY_LENGTH) {
-            callback.accept(chainHistory[getHistorySlot(index)]);
+        if (isInChainHistory(index)) {
+            callback.accept(getRecentChain(index));
             return;
         }
         ChangeLog changeLog = new ChangeLog(store, getKeyspace());
@@ -452,6 +453,19 @@ public final class BaseReplica {
                 .submit(
                         () -> Optional.ofNullable(changeLog.findChain(index)),
                         chain -> callback.accept(isClosed ? null : chain.orElse(null)));
+    }
+
+    /** Returns whether the replica is open, has applied {@code index}, and has its chain in memory. */
+    boolean hasRecentChain(long index) {
+        return !isClosed && index <= getAppliedIndex() && isInChainHistory(index);
+    }
+
+    long getRecentChain(long index) {
+        return chainHistory[getHistorySlot(index)];
+    }
+
+    private boolean isInChainHistory(long index) {
+        return index >= openingIndex && index > getAppliedIndex() - CHAIN_HISTORY_LENGTH;
     }
 
     /** Returns whether the entries after {@code index} are known to span more than {@code ageNanos}, which must be below 15 s. */
@@ -616,10 +630,11 @@ public final class BaseReplica {
             List<Entry> entries,
             WriteSet writes,
             BooleanSupplier isTimeUp,
-            LongConsumer permitAcquirer) {
+            LongConsumer permitAcquirer,
+            ApplyScratch scratch) {
         try {
             AppliedBatch batch = new BatchApplier(
-                            reader, state, environment.faults(), environment.counters(), permitAcquirer)
+                            reader, state, environment.faults(), environment.counters(), permitAcquirer, scratch)
                     .postponeSweep(skippedIndex)
                     .applyEntries(entries, writes, isTimeUp);
             pendingDeletes.prepareStoreWrite();
@@ -660,7 +675,9 @@ public final class BaseReplica {
             damagedTables = damagedTables.withoutDroppedTables(schema.getSchema());
         }
         getRaftGroup().setAppliedIndex(position.index());
-        if (!isDamaged() && batch.conditionTableIds().stream().anyMatch(this::isMarkedAsDrifted)) {
+        if (!isDamaged()
+                && !batch.conditionTableIds().isEmpty()
+                && batch.conditionTableIds().stream().anyMatch(this::isMarkedAsDrifted)) {
             // It closes before it reports this batch's chain, which could confirm a wrong outcome or outvote an intact
             // replica.
             reportDrift("it has evaluated a condition on a table in which a dry run has found drift");

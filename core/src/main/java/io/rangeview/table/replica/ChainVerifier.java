@@ -159,6 +159,10 @@ public final class ChainVerifier {
         } else if (report.index() <= detector.getMajorityIndex() && !isAnnouncementAwaitingReply(report)) {
             return;
         }
+        if (replica.hasRecentChain(report.index())) {
+            compareChains(senderId, report, replica.getRecentChain(report.index()));
+            return;
+        }
         replica.addApplyWaiter(report.index(), isApplied -> {
             if (isApplied) {
                 replica.findChain(report.index(), chain -> {

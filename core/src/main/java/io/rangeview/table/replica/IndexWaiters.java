@@ -12,6 +12,9 @@ public final class IndexWaiters {
 
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
 
+    /** That of the queue's head. Each batch asks for it, and mostly finds no waiter. */
+    private long lowestIndex = Long.MAX_VALUE;
+
     /** Receives the result of a wait. */
     @FunctionalInterface
     public interface Callback {
@@ -23,20 +26,24 @@ public final class IndexWaiters {
 
     void addWaiter(long index, long nowNanos, Callback callback) {
         waiters.add(new Waiter(index, nowNanos + TIMEOUT_NANOS, callback));
+        lowestIndex = Math.min(lowestIndex, index);
     }
 
-    boolean isEmpty() {
-        return waiters.isEmpty();
+    /** Returns whether {@link #releaseUpTo} can run any callback. */
+    boolean hasReachableWaiter() {
+        return lowestIndex != Long.MAX_VALUE;
     }
 
     /** Returns the lowest awaited index, or {@link Long#MAX_VALUE}. */
     long getLowestIndex() {
-        return waiters.isEmpty() ? Long.MAX_VALUE : waiters.element().index();
+        return lowestIndex;
     }
 
     void releaseUpTo(long reachedIndex) {
         while (getLowestIndex() <= reachedIndex) {
-            waiters.remove().callback().handleResult(true);
+            Waiter waiter = waiters.remove();
+            updateLowestIndex();
+            waiter.callback().handleResult(true);
         }
     }
 
@@ -54,6 +61,11 @@ public final class IndexWaiters {
         }
         List<Waiter> failedWaiters = waiters.stream().filter(predicate).toList();
         waiters.removeIf(predicate);
+        updateLowestIndex();
         failedWaiters.forEach(waiter -> waiter.callback().handleResult(false));
+    }
+
+    private void updateLowestIndex() {
+        lowestIndex = waiters.isEmpty() ? Long.MAX_VALUE : waiters.element().index();
     }
 }

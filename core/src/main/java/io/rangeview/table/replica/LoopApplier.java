@@ -8,6 +8,7 @@ import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
+import io.rangeview.table.apply.ApplyScratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,13 +29,14 @@ final class LoopApplier {
     private final ShardRuntime runtime;
     private final ResidentAccess access;
     private final ResidentRows rows;
+    private final ApplyScratch scratch = ApplyScratch.createReusable();
     private final WriteSet writes = new WriteSet();
 
     LoopApplier(ReplicaEnvironment environment, StoreReader store, ResidentAccess access) {
         this.environment = environment;
         this.runtime = environment.runtime();
         this.access = access;
-        this.rows = new ResidentRows(access, store, environment.counters());
+        this.rows = new ResidentRows(access, store, environment.counters(), scratch.getReadSet());
     }
 
     /**
@@ -83,7 +85,7 @@ final class LoopApplier {
     /** {@link ResidentRows} bounds an entry's size, so it needs no permit. */
     private CheckedRead<AppliedBatch> applyEntries(BaseReplica replica, List<Entry> entries, long deadlineNanos) {
         return CheckedRead.run(() -> replica.applyEntries(
-                        rows, entries, writes, () -> runtime.getNowNanos() - deadlineNanos >= 0, _ -> {})
+                        rows, entries, writes, () -> runtime.getNowNanos() - deadlineNanos >= 0, _ -> {}, scratch)
                 .limitDeltas(environment.queueBytes()));
     }
 }

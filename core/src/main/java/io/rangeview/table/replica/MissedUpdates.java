@@ -13,14 +13,12 @@ import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.IntentLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,24 +33,29 @@ final class MissedUpdates {
     /** Bounds a {@link ChainReport}. */
     private static final int MAX_LISTED_CANDIDATES = 256;
 
-    /** Those of the latest batch, and the last one before it. */
-    private final NavigableSet<Long> candidateIndexes = new TreeSet<>();
+    /** The last one before the latest batch. */
+    private long previousCandidateIndex;
+
+    /** Those of the latest batch, in ascending order. */
+    private List<Long> batchCandidateIndexes = List.of();
 
     private record CandidateList(List<Long> indexes, boolean isComplete) {}
 
     /** Nothing is known of the entries up to {@code openingIndex}, so that is the first candidate. */
     MissedUpdates(long openingIndex) {
-        candidateIndexes.add(openingIndex);
+        previousCandidateIndex = openingIndex;
     }
 
     void addRecord(ChangeLogRecord record) {
-        while (candidateIndexes.size() > 1) {
-            candidateIndexes.removeFirst();
+        if (!batchCandidateIndexes.isEmpty()) {
+            previousCandidateIndex = batchCandidateIndexes.getLast();
+            batchCandidateIndexes = List.of();
         }
-        for (long index = record.firstIndex(); index <= record.getLastIndex(); index++) {
-            if (isCandidate(record.getEntry(index))) {
-                candidateIndexes.add(index);
-            }
+        if (findLastCandidate(record).isPresent()) {
+            batchCandidateIndexes = LongStream.rangeClosed(record.firstIndex(), record.getLastIndex())
+                    .filter(index -> isCandidate(record.getEntry(index)))
+                    .boxed()
+                    .toList();
         }
     }
 
@@ -75,7 +78,12 @@ final class MissedUpdates {
 
     /** Returns the last candidate below {@code index}, or an upper bound of it for an entry before the latest batch. */
     long findCandidateBefore(long index) {
-        return Objects.requireNonNullElse(candidateIndexes.lower(index), index - 1);
+        for (int position = batchCandidateIndexes.size() - 1; position >= 0; position--) {
+            if (batchCandidateIndexes.get(position) < index) {
+                return batchCandidateIndexes.get(position);
+            }
+        }
+        return Math.min(previousCandidateIndex, index - 1);
     }
 
     /** Tells {@code callback} whether {@code changeLog} shows that {@code replica} has missed no update since its chain last matched a majority. */

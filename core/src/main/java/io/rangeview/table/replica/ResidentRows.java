@@ -31,13 +31,14 @@ final class ResidentRows implements StoreReader {
     private final ResidentAccess access;
     private final StoreReader store;
     private final Counters counters;
-    private final ReadSet readSet = new ReadSet();
+    private final ReadSet readSet;
     private final ByteSlice keySlice = new ByteSlice();
     private final int[] recordOffsets = new int[MAX_KEY_COUNT];
     private final int[] recordLengths = new int[MAX_KEY_COUNT];
     private ByteWriter records = new ByteWriter();
 
-    ResidentRows(ResidentAccess access, StoreReader store, Counters counters) {
+    ResidentRows(ResidentAccess access, StoreReader store, Counters counters, ReadSet readSet) {
+        this.readSet = readSet;
         this.access = access;
         this.store = store;
         this.counters = counters;

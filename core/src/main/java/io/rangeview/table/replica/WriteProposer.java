@@ -246,7 +246,7 @@ public final class WriteProposer {
     }
 
     private void releaseRedundantWrites() {
-        if (!redundancyWaiters.isEmpty()) {
+        if (redundancyWaiters.hasReachableWaiter()) {
             redundancyWaiters.releaseUpTo(replica.getRaftGroup().computeRedundantIndex());
         }
     }
