@@ -91,6 +91,7 @@ describes today's.
 - [Row layout on RocksDB](design/row-layout.md)
 - [A write buffer in front of RocksDB](design/write-buffer.md)
 - [Blob files](design/blob-files.md)
+- [Queued reads of blocks](design/block-reads.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Equal large cells share a record](design/shared-large-cells.md)
 - [Change log packs](design/change-log-packs.md)

@@ -1,6 +1,5 @@
 package io.rangeview.storage.blob;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -8,11 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.StorageException;
+import io.rangeview.storage.io.FileCalls;
+import io.rangeview.storage.io.Libc;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.MethodHandle;
@@ -26,22 +24,12 @@ import java.util.concurrent.locks.StampedLock;
  * the page cache nor start writeback, and the interruption of one reader would close it for all.
  */
 public final class NativeFile implements AutoCloseable {
-    private static final int O_RDONLY = 0;
-    private static final int EINTR = 4;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
-    private static final Linker.Option CAPTURE_ERRNO = Linker.Option.captureCallState("errno");
-    private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
-    private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
-
-    private static final MethodHandle OPEN =
-            link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), CAPTURE_ERRNO);
-    private static final MethodHandle PREAD =
-            link("pread", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG), CAPTURE_ERRNO);
-    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final FileCalls CALLS = new FileCalls();
     private static final MethodHandle FADVISE = linkHint("posix_fadvise");
     private static final MethodHandle SYNC_FILE_RANGE = linkHint("sync_file_range");
 
@@ -56,10 +44,6 @@ public final class NativeFile implements AutoCloseable {
 
     private boolean isClosed;
 
-    private interface NativeCall {
-        long call() throws Throwable;
-    }
-
     private interface DescriptorCall {
         long call(int descriptor) throws Throwable;
     }
@@ -73,13 +57,13 @@ public final class NativeFile implements AutoCloseable {
             retainedDescriptor = descriptor;
         } else {
             retainedDescriptor = NO_DESCRIPTOR;
-            closeDescriptor(descriptor);
+            CALLS.close(descriptor);
         }
     }
 
     /** Reads {@code length} bytes from {@code offset} into the start of {@code output}, unless the file ends before that. */
     boolean tryReadBytes(long offset, byte[] output, int length, SegmentAllocator allocator) {
-        MemorySegment callState = allocator.allocate(CALL_STATE);
+        MemorySegment callState = allocator.allocate(Libc.CALL_STATE);
         MemorySegment buffer = allocator.allocate(length);
         for (MemorySegment rest = buffer; rest.byteSize() > 0; ) {
             long byteCount = readOnce(callState, rest, offset + length - rest.byteSize());
@@ -87,8 +71,8 @@ public final class NativeFile implements AutoCloseable {
                 return false;
             } else if (byteCount > 0) {
                 rest = rest.asSlice(byteCount);
-            } else if (callState.get(JAVA_INT, ERRNO_OFFSET) != EINTR) {
-                throw createFailure("read", callState);
+            } else {
+                throw createFailure("read", byteCount);
             }
         }
         MemorySegment.copy(buffer, JAVA_BYTE, 0, output, 0, length);
@@ -116,7 +100,7 @@ public final class NativeFile implements AutoCloseable {
             if (!isClosed) {
                 isClosed = true;
                 if (retainedDescriptor != NO_DESCRIPTOR) {
-                    closeDescriptor(retainedDescriptor);
+                    CALLS.close(retainedDescriptor);
                     descriptorPermits.release();
                 }
             }
@@ -126,7 +110,7 @@ public final class NativeFile implements AutoCloseable {
     }
 
     private long readOnce(MemorySegment callState, MemorySegment output, long offset) {
-        return use(descriptor -> (long) PREAD.invokeExact(callState, descriptor, output, output.byteSize(), offset));
+        return use(descriptor -> CALLS.pread(callState, descriptor, output, offset));
     }
 
     private long use(DescriptorCall call) {
@@ -137,10 +121,10 @@ public final class NativeFile implements AutoCloseable {
             }
             int descriptor = retainedDescriptor == NO_DESCRIPTOR ? openDescriptor() : retainedDescriptor;
             try {
-                return invoke(() -> call.call(descriptor));
+                return Libc.invoke(() -> call.call(descriptor));
             } finally {
                 if (retainedDescriptor == NO_DESCRIPTOR) {
-                    closeDescriptor(descriptor);
+                    CALLS.close(descriptor);
                 }
             }
         } finally {
@@ -149,47 +133,23 @@ public final class NativeFile implements AutoCloseable {
     }
 
     private int openDescriptor() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment callState = arena.allocate(CALL_STATE);
-            MemorySegment name = arena.allocateFrom(path.toString());
-            int descriptor = (int) invoke(() -> (int) OPEN.invokeExact(callState, name, O_RDONLY));
-            if (descriptor < 0) {
-                throw createFailure("open", callState);
-            }
-            invoke(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
-            return descriptor;
+        int descriptor = (int) CALLS.open(path, FileCalls.O_RDONLY);
+        if (descriptor < 0) {
+            throw createFailure("open", descriptor);
         }
+        Libc.invoke(() -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM));
+        return descriptor;
     }
 
-    private static void closeDescriptor(int descriptor) {
-        invoke(() -> (int) CLOSE.invokeExact(descriptor));
-    }
-
-    private static long invoke(NativeCall call) {
-        try {
-            return call.call();
-        } catch (RuntimeException | Error failure) {
-            throw failure;
-        } catch (Throwable failure) {
-            throw new IllegalStateException("a native call threw a checked exception", failure);
-        }
-    }
-
-    private StorageException createFailure(String operation, MemorySegment callState) {
-        IOException failure = FileErrors.createFailure(callState.get(JAVA_INT, ERRNO_OFFSET), path);
+    private StorageException createFailure(String operation, long negatedErrno) {
+        IOException failure = FileErrors.createFailure((int) -negatedErrno, path);
         return FileErrors.translateReadFailure(
                 "cannot " + operation + " " + path + ": " + failure, failure, path, path.getParent());
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
     /** Links a function of a descriptor, an offset, a length and flags, which does nothing outside Linux. */
     private static MethodHandle linkHint(String name) {
         FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-        return OperatingSystem.isLinux() ? link(name, signature) : MethodHandles.empty(signature.toMethodType());
+        return OperatingSystem.isLinux() ? Libc.link(name, signature) : MethodHandles.empty(signature.toMethodType());
     }
 }

@@ -2,13 +2,13 @@ package io.rangeview.storage.tier;
 
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.IdleScheduling;
-import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.blob.BlobUsage;
+import io.rangeview.storage.io.ReadThreads;
 import io.rangeview.storage.range.RangeOptions;
 import io.rangeview.storage.range.StoreRouter;
 import io.rangeview.storage.rocks.CompactionSpace;
@@ -21,9 +21,7 @@ import io.rangeview.storage.space.DiskReservations;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.rocksdb.Cache;
 import org.rocksdb.LRUCache;
@@ -45,15 +43,12 @@ public final class RocksTiers implements AutoCloseable {
     private static final long RANGE_REFERENCE_CACHE_BYTES = 1 << 20;
     private static final int MIN_OPEN_FILES_PER_RANGE = 32;
 
-    /** Each has one read at the disk. */
-    private static final int READ_THREAD_COUNT = 16;
-
     private final long checkpointBytes;
     private final DiskReservations disk;
     private final Cache cache;
     private final FlushPacer pacer;
     private final CompactionSpace compactionSpace;
-    private final ThreadPoolExecutor readThreads = createReadThreads();
+    private final ExecutorService readThreads = ReadThreads.createExecutor("tier-read-");
     private final IdleScheduling idleCompaction = new IdleScheduling(RocksOptions.COMPACTION_THREAD_NAME);
     private final RocksTier baseTier;
     private final RocksTier viewTier;
@@ -141,23 +136,6 @@ public final class RocksTiers implements AutoCloseable {
         pacer.close();
         cache.close();
         compactionSpace.close();
-    }
-
-    /** The callers limit the queue: each waits for its reads. */
-    private static ThreadPoolExecutor createReadThreads() {
-        var threads = Thread.ofPlatform().name("tier-read-", 0).daemon().factory();
-        var executor = new ThreadPoolExecutor(
-                READ_THREAD_COUNT,
-                READ_THREAD_COUNT,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                task -> threads.newThread(() -> {
-                    ThreadPriority.FOREGROUND.applyToCurrentThread();
-                    task.run();
-                }));
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 
     private RocksTier openTier(
