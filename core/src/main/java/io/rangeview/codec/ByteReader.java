@@ -67,7 +67,22 @@ public final class ByteReader {
         return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarLong();
     }
 
+    /** The inverse of {@link ByteWriter}'s spreading, for bytes without continuation bits. */
+    private static long gatherGroups(long bytes) {
+        long quarters = (bytes & 0x007F_007F_007F_007FL) | (bytes & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        long halves = (quarters & 0x0000_3FFF_0000_3FFFL) | (quarters & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (halves & 0x0FFF_FFFFL) | (halves & 0x0FFF_FFFF_0000_0000L) >>> 4;
+    }
+
     private long readMultiByteVarLong() {
+        if (limit - position >= Long.BYTES) {
+            long bytes = (long) ByteWriter.LITTLE_ENDIAN_LONG_VIEW.get(array, position);
+            long lastByteBits = ~bytes & ByteWriter.CONTINUATION_BITS;
+            if (lastByteBits != 0) {
+                position += Long.numberOfTrailingZeros(lastByteBits) / Byte.SIZE + 1;
+                return gatherGroups(bytes & (lastByteBits ^ (lastByteBits - 1)));
+            }
+        }
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int nextByte = readByte();

@@ -8,12 +8,14 @@ import java.util.Objects;
  * Not thread-safe.
  */
 public final class ByteSlice {
+    private static final byte[] NO_BYTES = {};
+
     private byte[] array;
     private int offset;
     private int length;
 
     public ByteSlice() {
-        this(new byte[0]);
+        this(NO_BYTES);
     }
 
     public ByteSlice(byte[] array) {

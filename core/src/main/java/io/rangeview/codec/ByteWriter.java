@@ -19,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class ByteWriter {
     static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LITTLE_ENDIAN_LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The high bit of each byte, which a variable-length integer sets in all but its last. */
+    static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
+
     private static final int MAX_VAR_LONG_BYTES = 10;
+
+    /** A variable-length integer of so many bits fits one {@code long}. */
+    private static final int MAX_SPREAD_BITS = 56;
 
     private byte[] array;
     private int length;
@@ -83,6 +92,13 @@ public final class ByteWriter {
         if (array.length - length < MAX_VAR_LONG_BYTES) {
             ensureCapacity(getVarLongSize(value));
         }
+        if (value >>> MAX_SPREAD_BITS == 0 && array.length - length >= Long.BYTES) {
+            int byteCount = getVarLongSize(value);
+            long continuationBits = CONTINUATION_BITS >>> (Byte.SIZE * (Long.BYTES + 1 - byteCount));
+            LITTLE_ENDIAN_LONG_VIEW.set(array, length, spreadGroups(value) | continuationBits);
+            length += byteCount;
+            return this;
+        }
         long remainingBits = value;
         while ((remainingBits & ~0x7FL) != 0) {
             array[length++] = (byte) (remainingBits | 0x80);
@@ -90,6 +106,13 @@ public final class ByteWriter {
         }
         array[length++] = (byte) remainingBits;
         return this;
+    }
+
+    /** Moves each group of 7 bits into a byte of its own. {@link Long#expand} would, but is slow on many processors. */
+    private static long spreadGroups(long value) {
+        long halves = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
+        long quarters = (halves & 0x0000_3FFF_0000_3FFFL) | (halves & 0x0FFF_C000_0FFF_C000L) << 2;
+        return (quarters & 0x007F_007F_007F_007FL) | (quarters & 0x3F80_3F80_3F80_3F80L) << 1;
     }
 
     /** Writes {@code bytes} without a length. */

@@ -8,6 +8,6 @@ public interface Encodable {
     default byte[] toBytes() {
         ByteWriter writer = new ByteWriter();
         writeTo(writer);
-        return writer.toByteArray();
+        return writer.finishArray();
     }
 }

@@ -149,18 +149,14 @@ public record WriteTimestamp(
         if (tag < FIRST_FORMAT_2_TAG) {
             return new WriteTimestamp(source, micros, reader.readLong(), IssueTime.EARLIEST, true);
         }
-        WriteTimestamp timestamp =
-                source == Source.DRIVER ? readDriverFields(reader, micros) : new WriteTimestamp(source, micros, 0);
-        return tag < FIRST_FORMAT_5_TAG
-                ? timestamp
-                : timestamp.withAttempt(Attempt.readFrom(reader, timestamp.writerId, micros));
+        long writerId = source == Source.DRIVER ? reader.readLong() : 0;
+        IssueTime issueTime = source == Source.DRIVER ? readIssueTime(reader, micros) : IssueTime.EARLIEST;
+        Attempt attempt = tag < FIRST_FORMAT_5_TAG ? null : Attempt.readFrom(reader, writerId, micros);
+        return new WriteTimestamp(source, micros, writerId, issueTime, false, attempt);
     }
 
-    private static WriteTimestamp readDriverFields(ByteReader reader, long micros) {
-        long writerId = reader.readLong();
+    private static IssueTime readIssueTime(ByteReader reader, long micros) {
         long zigzag = reader.readVarLong();
-        long latestMicros = micros + ((zigzag >>> 1) ^ -(zigzag & 1));
-        return new WriteTimestamp(
-                Source.DRIVER, micros, writerId, new IssueTime(latestMicros, reader.readVarInt()), false);
+        return new IssueTime(micros + ((zigzag >>> 1) ^ -(zigzag & 1)), reader.readVarInt());
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
@@ -59,11 +60,14 @@ public final class BatchApplier {
     private final ChangeRecorder recorder;
     private final WriteApplier writeApplier;
     private final TransactionApplier transactionApplier;
-    private final BatchLogApplier batchLogApplier;
-    private final List<WriteOutcome> outcomes = new ArrayList<>();
+
+    private final List<WriteOutcome> outcomes = new ArrayList<>(1);
 
     /** What the current entry found in the expiry index, or 0. The state takes it after the entry's own changes. */
     private long nextExpirySeconds;
+
+    /** Null until an entry of release 0.3.0 or earlier needs it. */
+    private @Nullable BatchLogApplier batchLogApplier;
 
     private long postponedSweepIndex;
     private long outcomeRowBytes;
@@ -98,7 +102,6 @@ public final class BatchApplier {
                 scratch.deltas);
         this.writeApplier = new WriteApplier(state, buffer, recorder, faults, counters, outcomes);
         this.transactionApplier = new TransactionApplier(writeApplier, outcomes);
-        this.batchLogApplier = new BatchLogApplier(state, buffer, recorder::recordInternal);
     }
 
     /** Makes the schema change at {@code index}, whose sweep has failed on all replicas, leave its first step to a later entry. */
@@ -152,11 +155,12 @@ public final class BatchApplier {
                 state.getLeaderTimeMicros(),
                 state.getChangeLogBytes(),
                 changes);
-        byte[] encodedRecord = record.toBytes(scratch.rows.getBuffer());
-        state.addChangeLogBytes(encodedRecord.length);
+        ByteSlice encodedRecord = record.encodeRecord(scratch.rows.getBuffer());
+        state.addChangeLogBytes(encodedRecord.getLength());
         recorder.getImages().finishRecords();
         writes.addAll(buffer.getWrites());
-        writes.put(Family.CHANGE_LOG, state.getKeyspace().getChangeLogKey(position.index()), encodedRecord);
+        writes.put(
+                Family.CHANGE_LOG, new ByteSlice(state.getKeyspace().getChangeLogKey(position.index())), encodedRecord);
         state.writeCheckpointIfDue(writes, faults.getChunkSize(RangeState.CHECKPOINT_INTERVAL_ENTRIES));
         counters.add(Counters.Counter.APPLIED_ENTRIES, changes.size());
         return new AppliedBatch(
@@ -191,7 +195,7 @@ public final class BatchApplier {
                         outcome,
                         rowChanges,
                         state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)),
-                batchLogApplier.takeDecision());
+                batchLogApplier == null ? null : batchLogApplier.takeDecision());
         state.addEntry(entry, changes);
         if (nextExpirySeconds != 0) {
             state.setNextExpirySeconds(nextExpirySeconds);
@@ -233,9 +237,11 @@ public final class BatchApplier {
                         ? transactionApplier.finishDelete(writeApplier.continueDelete())
                         : null;
             case Command.LogBatch batch ->
-                outcome = writeApplier.isRetry(batch.id()) ? null : batchLogApplier.logBatch(batch, index);
-            case Command.AbortBatch abort -> outcomes.add(batchLogApplier.abortBatch(abort));
-            case Command.FinishBatch finish -> outcome = batchLogApplier.finishBatch(finish.batchIndex());
+                outcome = writeApplier.isRetry(batch.id())
+                        ? null
+                        : getBatchLogApplier().logBatch(batch, index);
+            case Command.AbortBatch abort -> outcomes.add(getBatchLogApplier().abortBatch(abort));
+            case Command.FinishBatch finish -> outcome = getBatchLogApplier().finishBatch(finish.batchIndex());
             case Command.Restore restore -> {
                 outcome = new RowRestorer(state, buffer, recorder).restoreRows(restore);
                 writeApplier.markMerged();
@@ -246,13 +252,13 @@ public final class BatchApplier {
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         state.startDueSweeps();
-        recorder.getStreamAppender().finishEntry();
+        recorder.finishEntry();
         return outcome;
     }
 
     /** Limits the backlog of changes that must follow a deferred truncation. */
     private boolean postponeIfTruncating(WriteId id, PartitionWrite write) {
-        BaseTable table = state.getSchema().findBaseTable(write.tableId());
+        BaseTable table = state.hasDeferredTruncations() ? state.getSchema().findBaseTable(write.tableId()) : null;
         DeferredTruncations.Truncation truncation = table == null
                 ? null
                 : state.getDeferredTruncations().findTruncation(table.getStreamId(), write.tableId());
@@ -313,6 +319,13 @@ public final class BatchApplier {
         RowCleaner cleaner = createCleaner();
         nextExpirySeconds = cleaner.expireRows();
         counters.add(Counters.Counter.EXPIRED_ROWS, cleaner.getRowCount());
+    }
+
+    private BatchLogApplier getBatchLogApplier() {
+        if (batchLogApplier == null) {
+            batchLogApplier = new BatchLogApplier(state, buffer, recorder::recordInternal);
+        }
+        return batchLogApplier;
     }
 
     private RowCleaner createCleaner() {

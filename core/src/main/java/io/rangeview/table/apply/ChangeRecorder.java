@@ -37,10 +37,12 @@ final class ChangeRecorder {
     private final RowBuffer buffer;
     private final DeltaCollector deltas;
     private final ImageAppender images;
-    private final StreamRecorder streams;
-    private final StreamAppender streamAppender;
+    /** With {@link #streamAppender}, null until it is needed. */
+    private @Nullable StreamRecorder streams;
+
+    private @Nullable StreamAppender streamAppender;
     private long index;
-    private List<RowChange> rowChanges = new ArrayList<>(0);
+    private List<RowChange> rowChanges = List.of();
 
     /** The change of one record, which is charged to the {@link ApplyBudget} and not stored yet. */
     private record PreparedChange(
@@ -56,8 +58,7 @@ final class ChangeRecorder {
 
     ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images, DeltaCollector deltas) {
         this.images = images;
-        this.streamAppender = new StreamAppender(state, buffer, images, this::recordInternal);
-        this.streams = new StreamRecorder(state, buffer, streamAppender);
+
         this.state = state;
         this.layout = state.getKeyspace().layout();
         this.buffer = buffer;
@@ -85,7 +86,9 @@ final class ChangeRecorder {
     void recordPartition(PartitionEditor partition, boolean mayChangeValues) {
         try {
             for (PreparedChange change : prepareChanges(partition, mayChangeValues)) {
-                change.streamEdits().forEach(streams::recordEdit);
+                for (int editIndex = 0; editIndex < change.streamEdits().size(); editIndex++) {
+                    getStreams().recordEdit(change.streamEdits().get(editIndex));
+                }
                 recordMutation(change.mutation(), change.rowChange());
                 recordExpiry(change.mutation().key(), change.oldCleanupSeconds(), change.newCleanupSeconds());
             }
@@ -161,11 +164,24 @@ final class ChangeRecorder {
     }
 
     StreamRecorder getStreams() {
+        if (streams == null) {
+            streams = new StreamRecorder(state, buffer, getStreamAppender());
+        }
         return streams;
     }
 
     StreamAppender getStreamAppender() {
+        if (streamAppender == null) {
+            streamAppender = new StreamAppender(state, buffer, images, this::recordInternal);
+        }
         return streamAppender;
+    }
+
+    /** Call this at the end of each command. */
+    void finishEntry() {
+        if (streamAppender != null || state.hasDeferredTruncations()) {
+            getStreamAppender().finishEntry();
+        }
     }
 
     ViewDeltas getDeltas() {
@@ -212,7 +228,7 @@ final class ChangeRecorder {
                 streamMask == null
                         ? change
                         : change.withStreamEdits(
-                                streams.prepareEdits(partition, streamMask, editor, mutation, mayChangeValues)));
+                                getStreams().prepareEdits(partition, streamMask, editor, mutation, mayChangeValues)));
     }
 
     private void recordExpiry(byte[] rowKey, long oldSeconds, long newSeconds) {

@@ -223,7 +223,7 @@ public final class ReadSet {
 
     private static boolean needsUnfinishedWork(PartitionWrite write, RangeState state) {
         return !state.getPendingWork().getDeletes().isEmpty()
-                || !state.getDeferredTruncations().isEmpty()
+                || state.hasDeferredTruncations()
                 || (state.getIntents().hasIntents()
                         && state.getIntents().findQueue(PartitionToken.fromWrite(write)) != null);
     }

@@ -5,7 +5,6 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.MemoryCosts;
-import io.rangeview.table.edit.Overtake;
 import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.WriteOrder;
 import io.rangeview.table.entry.BaseTable;
@@ -29,7 +28,7 @@ final class RowDependence {
         PartitionWrite write = command.write();
         if (command.refusedViewRanges() != null
                 || order.isRefusableByAge()
-                || (order.overtake() != null && !order.overtake().equals(Overtake.NONE))
+                || (order.overtake() != null && !order.overtake().isNone())
                 || state.getRowBounds().mayRefuseWrite(write.tableId(), order.timestamp())
                 || write.operations().size() > MAX_OPERATION_COUNT
                 || write.operations().size() * table.getViews().size() > MAX_VIEW_ROW_COUNT

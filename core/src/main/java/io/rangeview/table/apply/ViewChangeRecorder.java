@@ -30,6 +30,8 @@ final class ViewChangeRecorder {
     private final ViewInput oldInput;
     private final ViewInput newInput;
     private final List<SegmentChange> changes;
+    private final ByteSlice keySlice = new ByteSlice();
+    private final ByteSlice recordSlice = new ByteSlice();
 
     /** Null until a view row is removed. */
     private @Nullable RemovedKeyLimiter keyLimiter;
@@ -117,8 +119,8 @@ final class ViewChangeRecorder {
                     viewRange,
                     () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
         } else {
-            ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice(key)) : null;
-            deltas.addRow(entryIndex, viewId, viewRange, new ByteSlice(key), record, baseKeyHash);
+            ByteSlice record = hasNewRow ? newInput.getRecord(recordSlice) : null;
+            deltas.addRow(entryIndex, viewId, viewRange, keySlice.setBytes(key, 0, key.length), record, baseKeyHash);
         }
         long keyHash = Hashes.hashBytes(key);
         long digestDelta = (hasNewRow ? Hashes.hashRow(keyHash, newInput.computeRecordHash()) : 0)

@@ -1,6 +1,7 @@
 package io.rangeview.table.changelog;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
@@ -68,27 +69,35 @@ public record ChangeLogRecord(
         writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeList(entries, EntryChanges::writeTo);
     }
 
-    /** Sizes the buffer in advance, because doubling it would take twice the memory for a record of megabytes. */
-    public byte[] toBytes(ScratchBuffer scratch) {
+    /** The result may refer to {@code scratch}. This sizes the buffer in advance, because doubling it would take twice the memory for a record of megabytes. */
+    public ByteSlice encodeRecord(ScratchBuffer scratch) {
         ByteWriter writer = scratch.createWriter();
         writer.ensureCapacity(estimateSize());
         writeTo(writer);
-        return writer.toByteArray();
+        return new ByteSlice().setBytes(writer.getArray(), 0, writer.getLength());
     }
 
     private int estimateSize() {
         int byteCount = ESTIMATED_ENTRY_BYTES * (entries.size() + 1);
-        for (EntryChanges entry : entries) {
-            for (RowChange rowChange : entry.rowChanges()) {
-                byteCount += ESTIMATED_CHANGE_BYTES + Long.BYTES + rowChange.rowKey().length;
-                for (byte[] value : rowChange.oldKeyValues().values()) {
-                    byteCount += Long.BYTES + value.length;
-                }
-                for (SegmentChange change : rowChange.segmentChanges()) {
-                    byteCount +=
-                            ESTIMATED_CHANGE_BYTES + (change.removedKey() == null ? 0 : change.removedKey().length);
-                }
+        for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
+            List<RowChange> rowChanges = entries.get(entryIndex).rowChanges();
+            for (int index = 0; index < rowChanges.size(); index++) {
+                byteCount += estimateSize(rowChanges.get(index));
             }
+        }
+        return byteCount;
+    }
+
+    private static int estimateSize(RowChange rowChange) {
+        int byteCount = ESTIMATED_CHANGE_BYTES + Long.BYTES + rowChange.rowKey().length;
+        if (!rowChange.oldKeyValues().isEmpty()) {
+            for (byte[] value : rowChange.oldKeyValues().values()) {
+                byteCount += Long.BYTES + value.length;
+            }
+        }
+        for (int index = 0; index < rowChange.segmentChanges().size(); index++) {
+            byte[] removedKey = rowChange.segmentChanges().get(index).removedKey();
+            byteCount += ESTIMATED_CHANGE_BYTES + (removedKey == null ? 0 : removedKey.length);
         }
         return byteCount;
     }

@@ -17,9 +17,14 @@ public record ListAccess(
         implements Encodable {
     public static final ListAccess NONE = new ListAccess(0, 0, 0, 0, RemovedValues.NONE);
 
+    @SuppressWarnings("ReferenceEquality") // Nearly all are this instance.
+    boolean isEmpty() {
+        return this == NONE || equals(NONE);
+    }
+
     /** @param commonMask the columns that both accesses write */
     public ListAccess addAccess(ListAccess other, long commonMask) {
-        if (equals(NONE) && other.equals(NONE)) {
+        if (isEmpty() && other.isEmpty()) {
             return NONE;
         }
         return new ListAccess(
@@ -49,8 +54,8 @@ public record ListAccess(
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeBoolean(!equals(NONE));
-        if (!equals(NONE)) {
+        writer.writeBoolean(!isEmpty());
+        if (!isEmpty()) {
             writer.writeVarLong(prependedMask).writeVarLong(unorderedMask).writeVarLong(indexedMask);
             writer.writeVarLong(shrunkMask);
             removedValues.writeTo(writer);

@@ -72,10 +72,11 @@ public final class MemoryCosts {
     static long estimateOpenRow(byte[] key, byte @Nullable [] record, BaseRow row) {
         long byteCount = estimateRecord(key, record) + CELL_BYTES * row.cells().size();
         if (row.expiry() != null) {
-            for (Cell cell : row.cells()) {
+            for (int index = 0; index < row.cells().size(); index++) {
                 byteCount += CELL_EXPIRY_BYTES;
-                if (cell.elementStamps() != null) {
-                    byteCount += STORED_ELEMENT_BYTES * ElementStamps.countValues(cell.elementStamps());
+                byte[] elementStamps = row.cells().getElementStamps(index);
+                if (elementStamps != null) {
+                    byteCount += STORED_ELEMENT_BYTES * ElementStamps.countValues(elementStamps);
                 }
             }
         }
@@ -111,8 +112,10 @@ public final class MemoryCosts {
                 + STORED_COPY_COUNT * mutation.getByteCount()
                 + CELL_BYTES * mutation.removedLargeColumnIds().size()
                 + STORED_COPY_COUNT * mutation.key().length;
-        for (byte[] value : rowChange.oldKeyValues().values()) {
-            byteCount += CELL_BYTES + LOGGED_COPY_COUNT * value.length;
+        if (!rowChange.oldKeyValues().isEmpty()) {
+            for (byte[] value : rowChange.oldKeyValues().values()) {
+                byteCount += CELL_BYTES + LOGGED_COPY_COUNT * value.length;
+            }
         }
         for (SegmentChange change : rowChange.segmentChanges()) {
             byte[] removedKey = change.removedKey();

@@ -47,7 +47,7 @@ public final class PartitionEditor {
     private final BaseTable table;
     private final byte[] partitionPrefix;
     private final long leaderTimeMicros;
-    private final NavigableMap<byte[], RowEditor> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final OpenRows rows = new OpenRows();
     private final List<PendingDelete.Remainder> unfinishedDeletes = new ArrayList<>(0);
     private final List<PendingDelete.Remainder> rangeDeletes = new ArrayList<>(0);
     private final List<UpsertedRow> upsertedRows = new ArrayList<>(1);
@@ -92,7 +92,8 @@ public final class PartitionEditor {
         kind = writeKind;
         timestamp = write.timestamp();
         refusals = order.refusals();
-        for (RowOperation operation : write.operations()) {
+        for (int index = 0; index < write.operations().size(); index++) {
+            RowOperation operation = write.operations().get(index);
             // As in Cassandra, a conditional batch can replace a partition or range: its other writes survive the
             // delete.
             boolean isEarlier = write.conditions() != null && deletesPartitionOrRange(operation);
@@ -102,7 +103,7 @@ public final class PartitionEditor {
             excludeRewrittenRows();
         }
         long totalBytes = 0;
-        for (RowEditor row : rows.values()) {
+        for (RowEditor row : rows.listRows()) {
             long rowBytes = row.buildRow().getValueBytes();
             if (rowBytes > row.getOldRow().getValueBytes()) {
                 checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
@@ -177,7 +178,7 @@ public final class PartitionEditor {
             deleteMemoryBytes += MemoryCosts.predictDelete(row, table.getViews());
         }
         WriteOrder rowOrder = order.isFormat3() && !unfinishedDeletes.isEmpty() ? order.withoutRefusal() : order;
-        for (RowEditor row : rows.subMap(keys.start(), keys.end()).values()) {
+        for (RowEditor row : rows.listRows(keys)) {
             rowDeleter.accept(row, rowOrder);
         }
     }
@@ -270,14 +271,13 @@ public final class PartitionEditor {
     }
 
     public Collection<RowEditor> getRows() {
-        return rows.values();
+        return rows.listRows();
     }
 
     /** Passes each row to {@code consumer} in key order, and releases it, so {@link #getRows} is empty afterwards. */
     public void drainRows(Consumer<RowEditor> consumer) {
         upsertedRows.clear();
-        while (!rows.isEmpty()) {
-            RowEditor row = rows.pollFirstEntry().getValue();
+        for (RowEditor row = rows.pollFirstRow(); row != null; row = rows.pollFirstRow()) {
             buffer.getBudget().releaseBytes(row.finishCharges());
             consumer.accept(row);
         }
@@ -368,9 +368,9 @@ public final class PartitionEditor {
     }
 
     private void applyUpsert(List<byte[]> partitionKey, RowOperation.Upsert upsert, WriteOrder order) {
-        int oldRowCount = rows.size();
+        int oldRowCount = rows.getRowCount();
         RowEditor row = getNamedRow(upsert.clustering());
-        if (oldRowCount > 0 && rows.size() > oldRowCount) {
+        if (oldRowCount > 0 && rows.getRowCount() > oldRowCount) {
             namedRowBytes += row.getOldRow().getValueBytes();
             checkUpsertedBytes(namedRowBytes);
         }
@@ -391,7 +391,8 @@ public final class PartitionEditor {
 
     /** Applies the write's unfinished deletes to a row that it names, so that no view row mixes both states. */
     private void applyOwnDeletes(RowEditor row) {
-        for (PendingDelete.Remainder remainder : unfinishedDeletes) {
+        for (int index = 0; index < unfinishedDeletes.size(); index++) {
+            PendingDelete.Remainder remainder = unfinishedDeletes.get(index);
             if (!remainder.order().isFormat3() && remainder.keys().contains(row.getKey())) {
                 row.applyRangeDelete(remainder.order().withRefusals(refusals));
             }
@@ -432,7 +433,7 @@ public final class PartitionEditor {
     /** Returns a row that a write names. The first is exempt from the limit, so that every row can be deleted. */
     private RowEditor getNamedRow(List<byte[]> clustering) {
         RowEditor row = getRow(encodeRowKey(clustering));
-        if (rows.size() > 1) {
+        if (rows.getRowCount() > 1) {
             keyBytes += countKeyBytes(row);
             checkTotal(
                     "the total size in bytes of the base and view keys of the rows that one write changes",
@@ -457,13 +458,18 @@ public final class PartitionEditor {
     }
 
     private RowEditor getRow(byte[] rowKey) {
-        return rows.computeIfAbsent(rowKey, _ -> {
-            RowEditor row = new RowEditor(buffer, table, rowKey, timestamp, leaderTimeMicros);
-            if (earlierDeletes != null && row.getOldRecord() != null) {
-                earlierDeletes.listOrders(rowKey).forEach(row::applyDeleteStep);
+        RowEditor row = rows.findRow(rowKey);
+        if (row == null) {
+            row = new RowEditor(buffer, table, rowKey, timestamp, leaderTimeMicros);
+            List<WriteOrder> deleteOrders = earlierDeletes == null || row.getOldRecord() == null
+                    ? List.of()
+                    : earlierDeletes.listOrders(rowKey);
+            for (int index = 0; index < deleteOrders.size(); index++) {
+                row.applyDeleteStep(deleteOrders.get(index));
             }
-            return row;
-        });
+            rows.addRow(row);
+        }
+        return row;
     }
 
     private void checkUpsertedBytes(long byteCount) {

@@ -28,11 +28,17 @@ public final class RowBuffer {
 
     private final StoreReader store;
     private final ApplyBudget budget;
-    private final NavigableMap<byte[], RowMutation> lastMutations = new TreeMap<>(Arrays::compareUnsigned);
-    private final NavigableMap<byte[], Map<Integer, byte[]>> largeValues = new TreeMap<>(Arrays::compareUnsigned);
+    /** The latest mutation, until a read needs it. Most batches have one, and so need no index. */
+    private @Nullable RowMutation unindexedMutation;
+
+    private @Nullable Index index;
     private final RowScratch scratch;
     private final WriteSet writes;
     private @Nullable LargeCellKeys lastCellKeys;
+
+    /** By row key, the batch's last mutation and its large values by column id. */
+    private record Index(
+            NavigableMap<byte[], RowMutation> lastMutations, NavigableMap<byte[], Map<Integer, byte[]>> largeValues) {}
 
     public RowBuffer(StoreReader store, ApplyBudget budget) {
         this(store, budget, RowScratch.createEmpty(), new WriteSet());
@@ -56,13 +62,15 @@ public final class RowBuffer {
     }
 
     public byte @Nullable [] getRecord(byte[] key) {
-        RowMutation mutation = lastMutations.get(key);
+        RowMutation mutation = hasMutations() ? updateIndex().lastMutations().get(key) : null;
         return mutation == null ? store.get(Family.ROWS, key) : mutation.record();
     }
 
     /** Returns the value of a live cell of the record that {@link #getRecord} returns. */
     public byte[] loadValue(byte[] rowKey, Cell cell) {
-        byte[] value = largeValues.getOrDefault(rowKey, Map.of()).get(cell.columnId());
+        byte[] value = hasMutations()
+                ? updateIndex().largeValues().getOrDefault(rowKey, Map.of()).get(cell.columnId())
+                : null;
         lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, rowKey);
         return value == null ? LargeCells.loadValue(store, lastCellKeys, cell) : value;
     }
@@ -73,6 +81,7 @@ public final class RowBuffer {
      * list also ends with the first key that follows {@link #MAX_LISTED_KEY_BYTES} of others.
      */
     public List<byte[]> listKeys(KeyRange keys, int maxCount) {
+        NavigableMap<byte[], RowMutation> lastMutations = updateIndex().lastMutations();
         long maxBytes = budget.hasLimits() ? MAX_LISTED_KEY_BYTES : Long.MAX_VALUE;
         NavigableSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
         try (StoreIterator iterator = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
@@ -112,14 +121,32 @@ public final class RowBuffer {
     }
 
     public void addMutation(RowMutation mutation) {
-        lastMutations.put(mutation.key(), mutation);
-        for (int index = 0; index < mutation.largeValues().size(); index++) {
-            RowMutation.LargeValue largeValue = mutation.largeValues().get(index);
-            largeValues
-                    .computeIfAbsent(mutation.key(), _ -> new HashMap<>())
-                    .put(largeValue.columnId(), largeValue.value());
+        if (unindexedMutation != null) {
+            updateIndex();
         }
+        unindexedMutation = mutation;
         mutation.addTo(writes);
+    }
+
+    private boolean hasMutations() {
+        return index != null || unindexedMutation != null;
+    }
+
+    private Index updateIndex() {
+        if (index == null) {
+            index = new Index(new TreeMap<>(Arrays::compareUnsigned), new TreeMap<>(Arrays::compareUnsigned));
+        }
+        RowMutation mutation = unindexedMutation;
+        if (mutation != null) {
+            unindexedMutation = null;
+            index.lastMutations().put(mutation.key(), mutation);
+            for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
+                index.largeValues()
+                        .computeIfAbsent(mutation.key(), _ -> new HashMap<>())
+                        .put(largeValue.columnId(), largeValue.value());
+            }
+        }
+        return index;
     }
 
     public WriteSet getWrites() {

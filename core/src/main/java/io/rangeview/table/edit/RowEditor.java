@@ -127,8 +127,8 @@ public final class RowEditor implements ValueLoader {
         addKeyCells(table.getTable().partitionKey(), partitionKey);
         addKeyCells(table.getTable().clusteringKey(), upsert.clustering());
         boolean survivesTombstones = order.beats(deletion);
-        for (Stamp coveringStamp : coveringStamps) {
-            survivesTombstones &= order.beats(coveringStamp);
+        for (int index = 0; index < coveringStamps.size(); index++) {
+            survivesTombstones &= order.beats(coveringStamps.get(index));
         }
         if (!survivesTombstones) {
             checkRefusal(upsert, order);
@@ -138,7 +138,8 @@ public final class RowEditor implements ValueLoader {
         if (upsert.isInsert() && !isStatic) {
             markLive(order, valueStamp);
         }
-        for (RowOperation.Assignment assignment : upsert.assignments()) {
+        for (int index = 0; index < upsert.assignments().size(); index++) {
+            RowOperation.Assignment assignment = upsert.assignments().get(index);
             Column column = table.findColumn(assignment.columnId());
             if (column != null && column.type().isMultiCell()) {
                 getElementEditor(column).assignValue(assignment.value(), order, valueStamp);
@@ -317,14 +318,16 @@ public final class RowEditor implements ValueLoader {
     }
 
     private void assignCell(RowOperation.Assignment assignment, WriteOrder order, Stamp valueStamp) {
-        Cell stored = Cell.find(cells, assignment.columnId());
+        int index = cells.findIndex(assignment.columnId());
         byte[] value = assignment.value();
-        if (stored == null
-                || order.overridesCell(
-                        stored.stamp(), () -> stored.isTombstone() ? null : loadValue(stored), value, valueStamp)) {
+        if (index < 0 || order.overridesCell(cells.getStamp(index), () -> findValue(index), value, valueStamp)) {
             cells.putCell(createCell(
                     assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
         }
+    }
+
+    private byte @Nullable [] findValue(int index) {
+        return cells.getKind(index) == Cell.Kind.TOMBSTONE ? null : cells.loadValue(index, this);
     }
 
     /** A counter table has no other element updates. */

@@ -81,14 +81,16 @@ public record DecidedAttempts(RangeState state) {
     void checkAttempt(Overtakes overtakes, Attempt attempt, List<RecentWrite> laterWrites, boolean hasResendHash) {
         RecentWrite incoming = overtakes.incoming();
         WriteTimestamp timestamp = overtakes.timestamp();
-        boolean hasFinalAttempt = laterWrites.stream()
-                .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
-                        ? other.hasIdentityOf(incoming)
-                        : other.hasFlag(LogPosition.IS_CONDITIONAL) && overtakes.mayBeAttempt(other));
-        boolean isJustRefused = laterWrites.stream()
-                .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
-                        && other.hasIdentityOf(incoming)
-                        && other.getApplyMicros() > state.getLeaderTimeMicros() - REFUSAL_DELIVERY_MICROS);
+        boolean hasFinalAttempt = !laterWrites.isEmpty()
+                && laterWrites.stream()
+                        .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
+                                ? other.hasIdentityOf(incoming)
+                                : other.hasFlag(LogPosition.IS_CONDITIONAL) && overtakes.mayBeAttempt(other));
+        boolean isJustRefused = hasFinalAttempt
+                && laterWrites.stream()
+                        .anyMatch(other -> other.hasFlag(LogPosition.IS_REFUSED)
+                                && other.hasIdentityOf(incoming)
+                                && other.getApplyMicros() > state.getLeaderTimeMicros() - REFUSAL_DELIVERY_MICROS);
         if (isJustRefused || (hasFinalAttempt && timestamp.identifiesWrite())) {
             throw RequestException.createEarlierAttempt();
         }

@@ -61,7 +61,9 @@ final class RowAccessCollector {
         collector.recordsListEdits = !format.isAtLeast(EntryFormat.FORMAT_5);
         collector.normalizesKeys = format.isAtLeast(EntryFormat.FORMAT_7);
         boolean isExplicit = write.timestamp().source() == WriteTimestamp.Source.EXPLICIT;
-        write.operations().forEach(operation -> collector.addAccess(collector.createAccess(operation, isExplicit)));
+        for (int index = 0; index < write.operations().size(); index++) {
+            collector.addAccess(collector.createAccess(write.operations().get(index), isExplicit));
+        }
         if (write.conditions() != null) {
             write.conditions().conditions().forEach(condition -> collector.addCondition(condition, true));
         }

@@ -4,14 +4,15 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.ClusterClock;
-import java.util.Map;
-import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /** For each key, an upper bound of the times that were added for it. Beyond a limit, the keys with the earlier times share one. */
 final class KeyedMaxima implements Encodable {
     static final int MAX_KEY_COUNT = 1024;
 
-    private final Map<Long, Long> microsByKey = new TreeMap<>();
+    /** The times are positive. */
+    private final Long2LongHashMap microsByKey = new Long2LongHashMap(0);
+
     private long sharedMicros;
 
     /** A time that is further after {@code nowMicros} than clocks may differ never raises the bounds of other keys that far. */
@@ -19,20 +20,24 @@ final class KeyedMaxima implements Encodable {
         if (micros <= sharedMicros) {
             return;
         }
-        microsByKey.merge(key, micros, Math::max);
+        microsByKey.put(key, Math.max(micros, microsByKey.get(key)));
         if (microsByKey.size() > MAX_KEY_COUNT) {
             long medianMicros = microsByKey.values().stream()
                     .mapToLong(Long::longValue)
                     .sorted()
                     .toArray()[MAX_KEY_COUNT / 2];
-            microsByKey.values().removeIf(keyMicros -> keyMicros <= medianMicros);
+            for (long otherKey : listKeys()) {
+                if (microsByKey.get(otherKey) <= medianMicros) {
+                    microsByKey.remove(otherKey);
+                }
+            }
             sharedMicros = Math.max(sharedMicros, Math.min(medianMicros, nowMicros + ClusterClock.TOLERANCE_MICROS));
         }
     }
 
     /** Returns 0 if no time was added. */
     long getMaxMicros(long key) {
-        return Math.max(sharedMicros, microsByKey.getOrDefault(key, 0L));
+        return Math.max(sharedMicros, microsByKey.get(key));
     }
 
     boolean isEmpty() {
@@ -42,7 +47,14 @@ final class KeyedMaxima implements Encodable {
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(sharedMicros).writeVarLong(microsByKey.size());
-        microsByKey.forEach((key, micros) -> writer.writeLong(key).writeLong(micros));
+        for (long key : listKeys()) {
+            writer.writeLong(key).writeLong(microsByKey.get(key));
+        }
+    }
+
+    /** Sorts the keys, because the order of the map depends on its history. */
+    private long[] listKeys() {
+        return microsByKey.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
     }
 
     void readMaxima(ByteReader reader) {

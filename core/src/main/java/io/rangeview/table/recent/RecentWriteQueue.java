@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * size with these fields (4 bytes), distance to the previous write of its writer or 0 (4), the same for its partition's bucket (4),
  * value hash (4), partition hash (8), an upper bound of the timestamps of this and all earlier writes of its writer (8),
- * proposal time minus timestamp (8)
+ * proposal time minus timestamp (8), proposal time (8)
  * </pre>
  */
 final class RecentWriteQueue implements Encodable {
@@ -35,7 +35,8 @@ final class RecentWriteQueue implements Encodable {
     private static final int PARTITION_HASH_OFFSET = 16;
     private static final int MAX_TIMESTAMP_OFFSET = 24;
     private static final int LAG_OFFSET = 32;
-    private static final int HEADER_BYTES = 40;
+    private static final int PROPOSAL_OFFSET = 40;
+    private static final int HEADER_BYTES = 48;
 
     private static final int BUCKET_COUNT = 128;
 
@@ -44,7 +45,9 @@ final class RecentWriteQueue implements Encodable {
 
     private final Long2LongHashMap lastAddressByWriter = new Long2LongHashMap(NO_ADDRESS);
     private final Long2LongHashMap lastAddressBySessionAndPartition = new Long2LongHashMap(NO_ADDRESS);
-    private final long[] lastAddressByBucket = new long[BUCKET_COUNT];
+    /** For each bucket, the address of its last write, and then the highest timestamp that was ever added to it. */
+    private final long[] buckets = new long[2 * BUCKET_COUNT];
+
     private ByteWriter buffer = new ByteWriter(0);
 
     /** The address of index 0 of {@link #buffer}. */
@@ -53,14 +56,14 @@ final class RecentWriteQueue implements Encodable {
     private long firstAddress;
     private int writeCount;
 
-    /** The write at {@link #firstAddress}, once it is decoded. */
-    private @Nullable RecentWrite firstWrite;
+    /** That of the write at {@link #firstAddress}. */
+    private long firstProposalMicros;
 
     /** The results of {@link #decodeWrite}. Concurrent writes to one row all search the same few writes. */
     private @Nullable Long2ObjectHashMap<RecentWrite> decodedWritesByAddress;
 
     RecentWriteQueue() {
-        Arrays.fill(lastAddressByBucket, NO_ADDRESS);
+        Arrays.setAll(buckets, index -> index % 2 == 0 ? NO_ADDRESS : Long.MIN_VALUE);
     }
 
     void addLast(RecentWrite write) {
@@ -72,27 +75,33 @@ final class RecentWriteQueue implements Encodable {
         if (sequence != null) {
             lastAddressBySessionAndPartition.put(computeKey(sequence, write.partitionHash()), address);
         }
-        int bucket = getBucket(write.partitionHash());
+        int bucketOffset = getBucketOffset(write.partitionHash());
         buffer.writeInt(0).writeInt(computeLink(address, previousAddress));
-        buffer.writeInt(computeLink(address, lastAddressByBucket[bucket]));
-        lastAddressByBucket[bucket] = address;
+        buffer.writeInt(computeLink(address, buckets[bucketOffset]));
+        buckets[bucketOffset] = address;
+        buckets[bucketOffset + 1] = Math.max(buckets[bucketOffset + 1], write.timestampMicros());
         buffer.writeInt(write.valueHash()).writeLong(write.partitionHash());
         buffer.writeLong(Math.max(earlierMicros, write.timestampMicros()));
-        write.writeTo(buffer.writeLong(write.proposalMicros() - write.timestampMicros()));
+        write.writeTo(buffer.writeLong(write.proposalMicros() - write.timestampMicros())
+                .writeLong(write.proposalMicros()));
         buffer.setInt(toIndex(address) + SIZE_OFFSET, (int) (getEndAddress() - address));
-        writeCount++;
+        if (writeCount++ == 0) {
+            firstProposalMicros = write.proposalMicros();
+        }
     }
 
     /** Requires a write. */
-    RecentWrite getFirst() {
-        if (firstWrite == null) {
-            firstWrite = readWrite(firstAddress);
-        }
-        return firstWrite;
+    long getFirstProposalMicros() {
+        return firstProposalMicros;
+    }
+
+    /** Returns an upper bound of the timestamps of the partition's writes. */
+    long getMaxTimestampMicros(long partitionHash) {
+        return buckets[getBucketOffset(partitionHash) + 1];
     }
 
     RecentWrite removeFirst() {
-        RecentWrite write = getFirst();
+        RecentWrite write = readWrite(firstAddress);
         if (lastAddressByWriter.get(write.writerId()) == firstAddress) {
             lastAddressByWriter.remove(write.writerId());
         }
@@ -101,8 +110,9 @@ final class RecentWriteQueue implements Encodable {
             lastAddressBySessionAndPartition.remove(computeKey(sequence, write.partitionHash()), firstAddress);
         }
         firstAddress += getSize(firstAddress);
-        firstWrite = null;
-        writeCount--;
+        if (--writeCount > 0) {
+            firstProposalMicros = getLong(firstAddress, PROPOSAL_OFFSET);
+        }
         compactIfDue();
         return write;
     }
@@ -130,7 +140,7 @@ final class RecentWriteQueue implements Encodable {
     /** Returns the writes to a partition from {@code startAddress} on. */
     List<RecentWrite> listWrites(long partitionHash, long startAddress) {
         List<RecentWrite> writes = new ArrayList<>();
-        long lastAddress = lastAddressByBucket[getBucket(partitionHash)];
+        long lastAddress = buckets[getBucketOffset(partitionHash)];
         for (long address = lastAddress; address >= startAddress; address = followLink(address, BUCKET_LINK_OFFSET)) {
             if (getPartitionHash(address) == partitionHash) {
                 writes.add(decodeWrite(address));
@@ -218,8 +228,8 @@ final class RecentWriteQueue implements Encodable {
         return Hashes.combine(sequence.sessionId(), partitionHash);
     }
 
-    private static int getBucket(long partitionHash) {
-        return Math.floorMod(partitionHash, BUCKET_COUNT);
+    private static int getBucketOffset(long partitionHash) {
+        return 2 * Math.floorMod(partitionHash, BUCKET_COUNT);
     }
 
     private long getEndAddress() {

@@ -18,11 +18,15 @@ public final class TimestampMaxima implements Encodable {
     private final Map<Long, Long> futureMicrosByKey = new TreeMap<>();
     private long sharedMicros;
 
+    /** False only if {@link #futureMicrosByKey} is empty, which spares each write a cache miss. */
+    private boolean mayHaveFutureKey;
+
     public void addTimestamp(long key, long micros, long nowMicros) {
         if (micros <= nowMicros + ClusterClock.TOLERANCE_MICROS) {
             sharedMicros = Math.max(sharedMicros, micros);
             return;
         }
+        mayHaveFutureKey = true;
         futureMicrosByKey.merge(key, micros, Math::max);
         if (futureMicrosByKey.size() > MAX_KEY_COUNT) {
             sharedMicros = Math.max(sharedMicros, Collections.min(futureMicrosByKey.values()));
@@ -31,9 +35,9 @@ public final class TimestampMaxima implements Encodable {
     }
 
     public long getMaxMicros(long key) {
-        return futureMicrosByKey.isEmpty()
-                ? sharedMicros
-                : Math.max(sharedMicros, futureMicrosByKey.getOrDefault(key, 0L));
+        return mayHaveFutureKey && !futureMicrosByKey.isEmpty()
+                ? Math.max(sharedMicros, futureMicrosByKey.getOrDefault(key, 0L))
+                : sharedMicros;
     }
 
     @Override
@@ -45,6 +49,7 @@ public final class TimestampMaxima implements Encodable {
     public void readMaxima(ByteReader reader) {
         sharedMicros = reader.readLong();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            mayHaveFutureKey = true;
             futureMicrosByKey.put(reader.readLong(), reader.readLong());
         }
     }

@@ -24,8 +24,12 @@ public final class UnfinishedParts implements Encodable {
     private final Long2ObjectHashMap<Map<Long, RecentWrite>> partsByPartition = new Long2ObjectHashMap<>();
     private int rowCount;
 
+    boolean isEmpty() {
+        return rowCount == 0;
+    }
+
     Collection<RecentWrite> listParts(long partitionHash) {
-        Map<Long, RecentWrite> partsByBatchId = partsByPartition.get(partitionHash);
+        Map<Long, RecentWrite> partsByBatchId = isEmpty() ? null : partsByPartition.get(partitionHash);
         return partsByBatchId == null ? List.of() : partsByBatchId.values();
     }
 
@@ -38,8 +42,7 @@ public final class UnfinishedParts implements Encodable {
             putPart(write);
         }
         while (rowCount > MAX_ROW_COUNT
-                || (!parts.isEmpty()
-                        && write.proposalMicros() - parts.getFirst().proposalMicros() > MAX_AGE_MICROS)) {
+                || (!isEmpty() && write.proposalMicros() - parts.getFirst().proposalMicros() > MAX_AGE_MICROS)) {
             removePart(parts.getFirst());
         }
     }

@@ -111,7 +111,9 @@ public record Cell(
     }
 
     public int getValueLength() {
-        return isLarge() || isBaseReference() ? LargeCells.getValueLength(array, payloadOffset) : payloadLength;
+        return isLarge() || isBaseReference()
+                ? LargeCells.getValueLength(array, payloadOffset, payloadLength)
+                : payloadLength;
     }
 
     /** Returns the cell of {@code columnId}, or null. {@code cells} are in ascending order, so no index exceeds its column id. */

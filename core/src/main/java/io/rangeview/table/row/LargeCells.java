@@ -68,9 +68,9 @@ public final class LargeCells {
         return new ByteReader(reference.array(), reference.payloadOffset(), reference.payloadLength()).readLong();
     }
 
-    /** Returns the length of the value whose reference starts at {@code offset}. */
-    static int getValueLength(byte[] array, int offset) {
-        return ByteReader.getInt(array, offset + Long.BYTES);
+    /** Returns the length of the value whose reference is a part of {@code array}. */
+    static int getValueLength(byte[] array, int offset, int length) {
+        return new ByteReader(array, offset + Long.BYTES, length - Long.BYTES).readInt();
     }
 
     /** Returns whether {@code value}, which was stored with the large {@code cell}, is intact. */

@@ -461,7 +461,9 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         encodedBytes += sign * CellSection.getCellBytes(getColumnId(index), length);
         boolean isStoredApart = kind == Cell.Kind.LARGE || kind == Cell.Kind.BASE_REFERENCE;
         valueBytes += (long) sign
-                * (isStoredApart ? LargeCells.getValueLength(getPayloadArray(index), getPayloadOffset(index)) : length);
+                * (isStoredApart
+                        ? LargeCells.getValueLength(getPayloadArray(index), getPayloadOffset(index), length)
+                        : length);
         if (kind == Cell.Kind.INLINE || kind == Cell.Kind.LARGE) {
             int stampOffset = table[index * FIELD_COUNT + STAMP_OFFSET];
             boolean expires = cell != null

@@ -70,7 +70,7 @@ public final class ViewInput {
 
     public boolean hasRecordOf(ViewInput other) {
         return computeRecordHash() == other.computeRecordHash()
-                && getRecord(new ByteSlice(baseKey)).compareBytes(other.getRecord(new ByteSlice(baseKey))) == 0;
+                && getRecord(new ByteSlice()).compareBytes(other.getRecord(new ByteSlice())) == 0;
     }
 
     /** Returns the view row with that record, which stays valid. */

@@ -59,6 +59,6 @@ record Checkpoint(
         ByteWriter writer =
                 new ByteWriter().writeByte(PREFIX_FIRST_BYTE).writeByte(0).writeByte(VERSION);
         writeTo(writer);
-        return writer.toByteArray();
+        return writer.finishArray();
     }
 }

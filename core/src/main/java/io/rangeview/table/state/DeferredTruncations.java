@@ -38,7 +38,7 @@ public final class DeferredTruncations {
         }
     }
 
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return truncations.isEmpty();
     }
 

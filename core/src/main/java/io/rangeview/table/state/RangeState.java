@@ -76,6 +76,10 @@ public final class RangeState {
     private long checkpointChangeLogBytes;
     private boolean needsCheckpoint = true;
     private boolean isSchemaStored;
+
+    /** False only if no column drop or truncation is deferred. It spares each entry the cache misses of both. */
+    private boolean mayHaveDeferredChanges = true;
+
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
 
     /** Creates the state of a range without rows at {@code position}. */
@@ -351,6 +355,7 @@ public final class RangeState {
 
     /** Notes the columns that the current entry has dropped since {@code oldSchema}. {@link #startDueSweeps} removes their cells. */
     public void addColumnDrops(RangeSchema oldSchema) {
+        mayHaveDeferredChanges = true;
         for (int tableId : oldSchema.listSchemaTableIds()) {
             BaseTable table = schema.findBaseTable(tableId);
             if (table != null) {
@@ -366,6 +371,10 @@ public final class RangeState {
 
     /** Starts the sweeps of the {@link DeferredColumnDrops} whose earlier parts are gone. */
     public void startDueSweeps() {
+        if (!mayHaveDeferredChanges) {
+            return;
+        }
+        mayHaveDeferredChanges = !deferredDrops.isEmpty() || !deferredTruncations.isEmpty();
         List<Integer> tableIds =
                 deferredDrops.isEmpty() ? List.of() : deferredDrops.removeDueDrops(schema.getSchema(), intents);
         if (!tableIds.isEmpty()) {
@@ -384,11 +393,16 @@ public final class RangeState {
                 || (entryFormat.isAtLeast(EntryFormat.FORMAT_7)
                         && DeferredTruncations.hasUnfinishedWrite(oldTableId, intents, pendingWork));
         if (isDeferred) {
+            mayHaveDeferredChanges = true;
             deferredTruncations.addTruncations(List.of(new DeferredTruncations.Truncation(
                     streamId, oldTableId, newTableId, position.index() + 1, false, null)));
             deferredTruncations.markMissingChanges(schema, intents, pendingWork);
         }
         return isDeferred;
+    }
+
+    public boolean hasDeferredTruncations() {
+        return mayHaveDeferredChanges && !deferredTruncations.isEmpty();
     }
 
     public DeferredTruncations getDeferredTruncations() {
@@ -397,7 +411,7 @@ public final class RangeState {
 
     /** Returns a deferred truncation whose earlier writes are finished, or null. */
     public DeferredTruncations.@Nullable Truncation findDueTruncation() {
-        return deferredTruncations.isEmpty() ? null : deferredTruncations.findDueTruncation(intents, pendingWork);
+        return hasDeferredTruncations() ? deferredTruncations.findDueTruncation(intents, pendingWork) : null;
     }
 
     /** @param newTruncation null once the stream has {@code oldTruncation} and its backlog */
@@ -477,7 +491,8 @@ public final class RangeState {
                     pendingWork.getBatchCount(),
                     index -> pendingWork.findBatch(index) != null);
         }
-        for (RowChange change : changes.rowChanges()) {
+        for (int index = 0; index < changes.rowChanges().size(); index++) {
+            RowChange change = changes.rowChanges().get(index);
             int tableId = RowKeys.getTableId(change.rowKey());
             tableDigests.addDelta(tableId, change.digestDelta());
             if (InternalTables.isInternal(tableId)) {

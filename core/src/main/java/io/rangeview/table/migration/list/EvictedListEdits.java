@@ -80,7 +80,7 @@ public final class EvictedListEdits implements Encodable {
     }
 
     public void addWrite(RecentWrite write) {
-        if (write.writerId() == 0 || !write.isApplied()) {
+        if (write.writerId() == 0 || !write.isApplied() || (removalBytes == 0 && !write.hasListAccess())) {
             return;
         }
         IntArrayList hashes = new IntArrayList();
