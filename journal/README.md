@@ -22,6 +22,7 @@ describes today's.
 - [Three sites](design/sites.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [A restart beside a death](design/restart-beside-a-death.md)
+- [The fenced survivor](design/fenced-survivor.md)
 - [Leadership follows health](design/leadership-by-health.md)
 - [Cluster time](design/cluster-time.md)
 - [Stopped clocks](design/stopped-clocks.md)

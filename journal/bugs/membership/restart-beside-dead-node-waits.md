@@ -10,4 +10,6 @@ A third of the writes and all view reads failed until `confirm-disks`. The same 
 **Failed attempt.** Release 0.4.0 continued after a restart without a reboot, by a [proof of the disk](../../design/restart-beside-a-death.md). That proof [accepted old disks and lost writes](disk-proof-accepts-old-disk.md), so it is deleted,
 and that entry has the rejected replacements. The first case is therefore a regression against 0.4.0, which also waited after a power loss.
 
+**Partly fixed.** In the first case, a [fenced survivor](../../design/fenced-survivor.md) now serves views and base reads.
+
 **Tests.** `RestartBesideDeathTest.continuesWhenANodeReturnsFromACleanStopDuringWhichAnotherDied` and `continuesAfterAPowerLossWithoutOneNode` are expected to fail. The other tests of that class guard the safe wait.

@@ -146,7 +146,9 @@ public final class ReplicaReconciler {
         RaftGroup group = replica.getRaftGroup();
         boolean isMoveBlocked = held.leadership.observeMoveTarget(move);
         if (!group.isLeader() || !(reconcileMembership(range, held, group) || isMoveBlocked)) {
-            held.leadership.clearTarget();
+            if (!group.isLeader() || move != null) { // A voter's exclusion ends no target's readiness.
+                held.leadership.clearTarget();
+            }
             return move == null && !group.isLeader();
         }
         if (remainingTransferCount > 0 && held.leadership.transferIfDue(held.placement, group)) {

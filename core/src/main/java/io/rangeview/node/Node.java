@@ -6,6 +6,7 @@ import io.rangeview.cluster.metadata.ReplicatedMetadataService;
 import io.rangeview.coordinator.Database;
 import io.rangeview.metrics.SizeEstimate;
 import io.rangeview.metrics.TableLatencies;
+import io.rangeview.replication.PlannedStop;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.table.FaultInjector;
@@ -86,6 +87,13 @@ public final class Node {
                 .anyMatch(replica -> replica.getVerifier().hasUnresolvedMismatch());
     }
 
+    /** Returns whether a replica serves reads without a leader. Only a simulation, which has one thread, may call this. */
+    public boolean hasFencedSurvivor() {
+        return shards.stream()
+                .flatMap(shard -> shard.getReplicas().listMembers().stream())
+                .anyMatch(member -> member.getRaftGroup().isFencedSurvivor());
+    }
+
     public CompletableFuture<NodeStatus> getLocalStatus() {
         NodeStatusBuilder builder = new NodeStatusBuilder(
                 environment,
@@ -163,6 +171,12 @@ public final class Node {
                     awaitHandover(shard, future, MAX_HANDOVER_POLLS);
                 })
                 .thenApply(_ -> null);
+    }
+
+    /** Waits, after {@link #handOverLeadership}, as {@link PlannedStop} describes. Returns the number of Raft groups that are unsafe at its timeout. */
+    public CompletableFuture<Integer> awaitSafeStop() {
+        return this.<Integer>callShards((shard, future) -> shard.awaitSafeStop(future::complete))
+                .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
     }
 
     /** Stores a checkpoint of each idle base replica, so that the next start needs none of its change log. */

@@ -18,6 +18,7 @@ import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MaintenanceBudget;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.flow.NodeHealth;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.QueueProbe;
 import io.rangeview.flow.SiteDistances;
 import io.rangeview.memory.MemoryAccount;
@@ -70,6 +71,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The components of one shard, wired together. It is created and used on the shard's event loop. */
@@ -145,6 +147,7 @@ final class Shard {
         this.raftHost = raftHost;
         this.disk = environment.disk();
         this.diskAdmission = new DiskAdmission(runtime, transport, disk, this::getMetadata);
+        raftHost.setFeatureVersion(() -> getMetadata().features().activeVersion());
         raftHost.setAppendPolicy(diskAdmission::mayAppend);
         raftHost.setMemoryAccounts(getAccount(MemoryUse.LOG_CACHE), getAccount(MemoryUse.LOADED_ENTRIES));
         raftHost.getStallDetector().monitorFlushes(environment.baseStore());
@@ -330,6 +333,10 @@ final class Shard {
 
     Counters getCounters() {
         return shared.counters();
+    }
+
+    void awaitSafeStop(IntConsumer callback) {
+        raftHost.awaitSafeStop(nodeId -> loads.getPhase(nodeId) == NodePhase.STOPPING, callback);
     }
 
     RaftHost getRaftHost() {

@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import io.rangeview.raft.RaftOptions;
 import io.rangeview.runtime.ShardRuntime;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** What the groups of one {@link RaftHost} share. */
@@ -12,6 +13,7 @@ record HostContext(
         RaftOptions options,
         Supplier<DiskEvidence> diskEvidence,
         boolean isDiskNeverRestored,
+        IntSupplier featureVersion,
         Outbox outbox,
         TurnScheduler scheduler,
         EntryBudget entryBudget,

@@ -1,5 +1,6 @@
 package io.rangeview.replication;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryLoad;
@@ -32,6 +33,7 @@ final class HostedGroup implements RaftGroup {
     private final int epoch;
     private final GroupLog log;
     private final PendingReads reads = new PendingReads();
+    private final PendingReads fencedReads = new PendingReads();
     private final CommitStallDetector stallDetector = new CommitStallDetector();
     private final StateMachineNotifier notifier;
     private final CommittedEntryLoader loader;
@@ -84,6 +86,10 @@ final class HostedGroup implements RaftGroup {
             node.becomeWitness(witnessPosition.releasableIndex(), log::saveWitnessPosition);
         } else {
             log.removeWitnessPosition();
+        }
+        if (groupId >= 0) {
+            node.setFenceEnvironment(new FencedReads(
+                    runtime.clock(), () -> host.featureVersion().getAsInt() >= FeatureVersions.DATA_PATH, fencedReads));
         }
         node.setFailureDetector(host.availability()::hasFailed);
         node.setDiskStallDetector(host.availability()::isDiskStalled);
@@ -209,6 +215,26 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public boolean isFencedSurvivor() {
+        return isOpen && node.isFencedSurvivor();
+    }
+
+    @Override
+    public void requestFencedReadIndex(LongConsumer callback) {
+        if (isFencedSurvivor()) {
+            fencedReads.addRead(node.requestFencedReadIndex(), callback);
+            scheduleFlush();
+        } else {
+            requestReadIndex(callback);
+        }
+    }
+
+    @Override
+    public long getLeaderCommitIndex() {
+        return node.getLeaderCommitIndex();
+    }
+
+    @Override
     public List<Entry> getCommittedEntries(long afterIndex, int maxBytes) {
         if (!isOpen || afterIndex >= node.getCommitIndex()) {
             return List.of();
@@ -321,6 +347,7 @@ final class HostedGroup implements RaftGroup {
     void handleTick(long tickNumber) {
         boolean isFlushRequired = node.handleTick(tickNumber);
         boolean hasExpiredReads = reads.handleTick();
+        hasExpiredReads |= fencedReads.handleTick();
         boolean isUnverified = !node.isVerified();
         quorumWait.handleTick(node);
         logCopier.handleTick();
@@ -350,6 +377,10 @@ final class HostedGroup implements RaftGroup {
         quorumWait.revokeConfirmation();
         node.markUnverified();
         scheduleFlush();
+    }
+
+    void requestExclusion() {
+        node.requestExclusion();
     }
 
     void confirmDisks() {
@@ -404,6 +435,7 @@ final class HostedGroup implements RaftGroup {
 
     void notifyStateMachine() {
         notifier.notifyChanges(node);
+        fencedReads.runCallbacks();
         if (isLeader() && !node.isWitness() && announcedTerm != node.getTerm()) {
             announcedTerm = node.getTerm();
             host.leadershipListener().accept(groupId);
@@ -422,6 +454,7 @@ final class HostedGroup implements RaftGroup {
         isOpen = false;
         loader.releaseBudget();
         reads.failReads();
+        fencedReads.failReads();
         scheduleFlush();
     }
 

@@ -104,7 +104,7 @@ final class LogCopier {
                 last.isMoreRecentThan(request.last()) ? node.findLastPositionAtMost(request.probe()) : null;
         if (previous == null) {
             sender.accept(senderId, new LogResponse(last, last, List.of()));
-        } else if (loadRecipientIds.add(senderId)) {
+        } else if (node.getSendableIndex() == last.index() && loadRecipientIds.add(senderId)) {
             host.runtime()
                     .foregroundWorkers()
                     .submit(() -> log.readEntries(previous.index() + 1, last.index(), MAX_RESPONSE_BYTES), entries -> {

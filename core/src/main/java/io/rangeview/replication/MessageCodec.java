@@ -35,7 +35,10 @@ final class MessageCodec {
         CONNECTION_REQUEST,
         CONNECTION_RESPONSE,
         LOG_BASE,
-        RETENTION
+        RETENTION,
+        FENCE_REQUEST,
+        FENCE_RESPONSE,
+        EXCLUSION_REQUEST
     }
 
     private static final Kind[] KINDS = Kind.values();
@@ -109,6 +112,18 @@ final class MessageCodec {
                 writeStart(Kind.CONNECTION_RESPONSE, message, out).writeLong(response.nodeId());
             case Message.UnsyncedVote vote ->
                 writeStart(Kind.UNSYNCED_VOTE, message, out).writeVarLong(vote.campaignId());
+            case Message.ExclusionRequest _ -> writeStart(Kind.EXCLUSION_REQUEST, message, out);
+            case Message.FenceRequest request ->
+                writePosition(
+                        request.committed(),
+                        writeStart(Kind.FENCE_REQUEST, message, out).writeVarLong(request.requestId()));
+            case Message.FenceResponse response ->
+                writePosition(
+                                response.last(),
+                                writeStart(Kind.FENCE_RESPONSE, message, out).writeVarLong(response.requestId()))
+                        .writeVarLong(response.durableIndex())
+                        .writeBoolean(response.isVerified())
+                        .writeLong(response.wallClockMicros());
         }
     }
 
@@ -144,6 +159,11 @@ final class MessageCodec {
             case CONNECTION_REQUEST -> new Message.ConnectionRequest(term, in.readLong());
             case CONNECTION_RESPONSE -> new Message.ConnectionResponse(term, in.readLong());
             case UNSYNCED_VOTE -> new Message.UnsyncedVote(term, in.readVarLong());
+            case EXCLUSION_REQUEST -> new Message.ExclusionRequest(term);
+            case FENCE_REQUEST -> new Message.FenceRequest(term, in.readVarLong(), readPosition(in));
+            case FENCE_RESPONSE ->
+                new Message.FenceResponse(
+                        term, in.readVarLong(), readPosition(in), in.readVarLong(), in.readBoolean(), in.readLong());
         };
     }
 

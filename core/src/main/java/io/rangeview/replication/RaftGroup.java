@@ -72,6 +72,18 @@ public interface RaftGroup {
      */
     void requestReadIndex(LongConsumer callback);
 
+    /** Returns whether this replica has no leader, but is in every quorum, and so can serve reads. */
+    boolean isFencedSurvivor();
+
+    /**
+     * As {@link #requestReadIndex}, but a fenced survivor answers too. The entries after {@link #getLeaderCommitIndex} are then committed, but a later
+     * read on another replica may miss them.
+     */
+    void requestFencedReadIndex(LongConsumer callback);
+
+    /** Returns the commit index, without the entries that only a fenced survivor is known to have committed. */
+    long getLeaderCommitIndex();
+
     /**
      * Returns consecutive committed entries of all types from {@code afterIndex + 1}: at most {@code maxBytes}, but at
      * least one entry. The list is empty if there is none, or while they are loading from disk, in which case {@link

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,7 @@ public final class RaftHost {
     private Transport.MessageHandler attachmentHandler = (senderId, _) -> {
         throw new DecodingException("node " + senderId + " sent an attachment, for which no handler is set");
     };
+    private IntSupplier featureVersion = () -> 0;
     private long tickNumber;
     private DiskEvidence diskEvidence = DiskEvidence.NONE;
     private RecoveryFence recoveryFence = RecoveryFence.NONE;
@@ -91,6 +94,7 @@ public final class RaftHost {
                 options,
                 () -> diskEvidence,
                 isDiskNeverRestored,
+                () -> featureVersion.getAsInt(),
                 outbox,
                 scheduler,
                 entryBudget,
@@ -150,6 +154,11 @@ public final class RaftHost {
         diskEvidence = evidence;
     }
 
+    /** Sets the source of the active feature version, which decides whether groups use the messages of later versions. */
+    public void setFeatureVersion(IntSupplier supplier) {
+        featureVersion = supplier;
+    }
+
     public void setRecoveryFence(RecoveryFence fence) {
         recoveryFence = fence;
     }
@@ -167,6 +176,11 @@ public final class RaftHost {
         for (HostedGroup group : groups.values()) {
             group.confirmDisks();
         }
+    }
+
+    /** Passes the number of groups for which a stop is still unsafe to {@code callback}, once that is 0 or at a timeout; see {@link PlannedStop}. */
+    public void awaitSafeStop(LongPredicate isStopping, IntConsumer callback) {
+        new PlannedStop(context, groups.values(), isStopping, callback).pollGroups();
     }
 
     public List<QuorumStatus> listQuorumStatuses() {

@@ -130,6 +130,21 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public boolean isFencedSurvivor() {
+        return false;
+    }
+
+    @Override
+    public void requestFencedReadIndex(LongConsumer callback) {
+        requestReadIndex(callback);
+    }
+
+    @Override
+    public long getLeaderCommitIndex() {
+        return getCommitIndex();
+    }
+
+    @Override
     public void requestReadIndex(LongConsumer callback) {
         throw new UnsupportedOperationException();
     }

@@ -50,7 +50,10 @@ class MessageCodecTest {
                 new Message.VoteConfirmationRequest(5, 6),
                 new Message.VoteRequest(5, 6, true, position),
                 new Message.VoteResponse(5, 6, false, true),
-                new Message.UnsyncedVote(5, 6));
+                new Message.UnsyncedVote(5, 6),
+                new Message.ExclusionRequest(5),
+                new Message.FenceRequest(5, 6, new LogPosition(7, 4)),
+                new Message.FenceResponse(5, 6, new LogPosition(8, 4), 7, true, -9));
     }
 
     @ParameterizedTest

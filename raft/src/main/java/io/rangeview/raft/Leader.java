@@ -119,11 +119,14 @@ final class Leader implements Role {
                 confirmations.addRead(senderId, request.requestId(), request.isVerified());
             case Message.VerificationRequest request -> confirmations.addVerification(senderId, request.requestId());
             case Message.ConnectionResponse response -> exclusion.recordConnection(response.nodeId());
+            case Message.ExclusionRequest _ -> stream.progress.stoppingTick = members.getTickCount();
             case Message.FromLeader _,
                     Message.VoteRequest _,
                     Message.VoteConfirmationRequest _,
                     Message.VoteResponse _,
-                    Message.UnsyncedVote _ -> {}
+                    Message.UnsyncedVote _,
+                    Message.FenceRequest _,
+                    Message.FenceResponse _ -> {}
         }
     }
 
@@ -144,12 +147,20 @@ final class Leader implements Role {
         exclusion.requestConnections();
         removedTicks += isRemoved() ? replica.options.heartbeatTicks() : 0;
         if (removedTicks > replica.options.minElectionTicks()
-                || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()) {
+                || members.computeTicksWithoutQuorum() > replica.options.quorumTimeoutTicks()
+                || isExcusedWithUnsendableEntries()) {
             replica.becomeFollower(replica.getTerm(), Replica.NO_NODE);
         } else {
             stepDownIfCutOffFromFullVoters();
         }
         return true;
+    }
+
+    /** The other voters may commit without this leader's stalled disk, but only under a leader that can send them entries. */
+    private boolean isExcusedWithUnsendableEntries() {
+        return replica.isDiskStalled.test(replica.id)
+                && replica.isDiskLost.test(replica.id)
+                && replica.getSendableIndex() < replica.log.getLastIndex();
     }
 
     /**
@@ -215,7 +226,7 @@ final class Leader implements Role {
     }
 
     private void advanceExclusion() {
-        Membership next = exclusion.findNextMembership();
+        Membership next = exclusion.findNextMembership(getCaughtUpIndex());
         if (next != null && mayChangeMembership()) {
             appendMembership(next);
         }

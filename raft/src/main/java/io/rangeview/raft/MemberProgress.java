@@ -34,6 +34,9 @@ final class MemberProgress {
     /** The leader's tick count at the last acknowledgement, or at the time the member was added. */
     final ReportedValue responseTick = new ReportedValue();
 
+    /** The leader's tick count at the last {@link Message.ExclusionRequest}, or 0. */
+    long stoppingTick;
+
     private boolean isVerified;
     private boolean isEligible;
 

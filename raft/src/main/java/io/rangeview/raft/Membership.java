@@ -72,6 +72,18 @@ public record Membership(
         return hasMajorityOf(voters, isCounted) && (!isJoint() || hasMajorityOf(outgoingVoters, isCounted));
     }
 
+    /** Returns whether the node is in {@code voters}, and is not suspended. */
+    public boolean isCountedVoter(long nodeId) {
+        return containsNode(voters, nodeId) && !containsNode(suspendedVoters, nodeId);
+    }
+
+    /** Returns whether exclusions leave exactly a majority of the voters, so that every quorum needs each of those. */
+    public boolean hasBareMajority() {
+        return !excludedVoters.isEmpty()
+                && !isJoint()
+                && voters.size() - excludedVoters.size() == voters.size() / 2 + 1;
+    }
+
     public boolean isMember(long nodeId) {
         return isVoter(nodeId) || learners.contains(nodeId);
     }

@@ -56,6 +56,17 @@ final class MembershipHistory {
                         && changes.get(changes.size() - 2).membership().isVoter(nodeId));
     }
 
+    /** Returns whether the node is one of a bare majority, in the committed membership or a later one. */
+    boolean hasBareMajorityWith(long nodeId) {
+        for (int index = 0; index < changes.size(); index++) {
+            Membership membership = changes.get(index).membership();
+            if (membership.hasBareMajority() && membership.isCountedVoter(nodeId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void append(Entry entry) {
         changes.add(new Change(entry.index(), Membership.fromBytes(entry.payload())));
     }

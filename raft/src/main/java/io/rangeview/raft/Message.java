@@ -106,4 +106,15 @@ public sealed interface Message {
      * a unanimous {@link Quorum} need not wait for it. It counts toward no majority.
      */
     record UnsyncedVote(long term, long campaignId) implements Message {}
+
+    /** Announces the sender's planned stop; see {@link VoterExclusion}. It repeats at the heartbeat interval. */
+    record ExclusionRequest(long term) implements Message {}
+
+    /** Asks for the end of the recipient's log; see {@link FencedSurvivor}. {@code committed} is the sender's last committed entry. */
+    record FenceRequest(long term, long requestId, LogPosition committed) implements Message {}
+
+    /** Answers a {@link FenceRequest}. The sender's log ends at {@code last}, and is synced up to {@code durableIndex}. */
+    record FenceResponse(
+            long term, long requestId, LogPosition last, long durableIndex, boolean isVerified, long wallClockMicros)
+            implements Message {}
 }

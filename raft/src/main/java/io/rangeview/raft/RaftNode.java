@@ -2,6 +2,7 @@ package io.rangeview.raft;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -21,6 +22,7 @@ public final class RaftNode {
     private final ReplicaLog log;
     private long appliedIndex;
     private int maxCachedBytes;
+    private boolean isStopping;
 
     /**
      * Opens a replica.
@@ -238,6 +240,31 @@ public final class RaftNode {
         return replica.reads.addRead();
     }
 
+    /** Lets this replica serve reads as a {@link FencedSurvivor}, and answer one. Call it before the first input. */
+    public void setFenceEnvironment(FenceEnvironment environment) {
+        replica.survivor = new FencedSurvivor(replica, environment);
+    }
+
+    /** Returns whether this replica has no leader, and answers {@link #requestFencedReadIndex} instead. */
+    public boolean isFencedSurvivor() {
+        return replica.survivor != null && replica.survivor.isServing();
+    }
+
+    /** Starts a read while {@link #isFencedSurvivor}, and returns its id for {@link FenceEnvironment#completeFencedReads}. */
+    public long requestFencedReadIndex() {
+        return Objects.requireNonNull(replica.survivor).addRead();
+    }
+
+    /** Returns the commit index, without the entries that only a {@link FencedSurvivor} is known to have committed. */
+    public long getLeaderCommitIndex() {
+        return replica.survivor == null ? getCommitIndex() : replica.survivor.getLeaderCommitIndex();
+    }
+
+    /** Returns the last entry that may be copied to another replica now. A later one awaits this replica's sync. */
+    public long getSendableIndex() {
+        return replica.getSendableIndex();
+    }
+
     /**
      * Returns whether a change to {@code target} has started. Only a leader without another change starts one, and only
      * if fewer than half of the target's voters are suspended.
@@ -299,6 +326,11 @@ public final class RaftNode {
         replica.isReturnExpected = isReturnExpected;
     }
 
+    /** Asks each leader from now on to exclude this voter while it still replies, because it is about to stop. */
+    public void requestExclusion() {
+        isStopping = true;
+    }
+
     /** Returns whether this replica leads, and does not intend to exclude the voter although that is absent. */
     public boolean isExclusionWaived(long nodeId) {
         return replica.getRole() instanceof Leader leader && leader.isExclusionWaived(nodeId);
@@ -351,6 +383,8 @@ public final class RaftNode {
             VoteHandler.handleConfirmationRequest(replica, senderId, request);
         } else if (message instanceof Message.FromLeader) {
             handleLeaderMessage(senderId, message);
+        } else if (message instanceof Message.FenceRequest || message instanceof Message.FenceResponse) {
+            handleFenceMessage(senderId, message);
         } else if (message.term() > getTerm()) {
             replica.becomeFollower(message.term(), Replica.NO_NODE);
         } else if (message.term() == getTerm() || message instanceof Message.VoteResponse) {
@@ -367,8 +401,12 @@ public final class RaftNode {
         boolean isHeartbeatDue = tickNumber % replica.options.heartbeatTicks() == 0;
         if (isHeartbeatDue) {
             replica.reads.retryUnanswered();
+            if (isStopping && !isLeader() && getLeaderId() != Replica.NO_NODE) {
+                replica.output.sendMessage(getLeaderId(), new Message.ExclusionRequest(getTerm()));
+            }
         }
-        return replica.getRole().handleTick(isHeartbeatDue);
+        boolean hasSurvivorWork = isHeartbeatDue && replica.survivor != null && replica.survivor.handleHeartbeatTick();
+        return replica.getRole().handleTick(isHeartbeatDue) || hasSurvivorWork;
     }
 
     /** Reports that the writes up to a point returned by {@link #flush} are durable. Points are reported in order. */
@@ -408,6 +446,9 @@ public final class RaftNode {
      * @return the point to pass to {@link #handleSync} once the writes are durable, or null if there were none
      */
     public @Nullable SyncPoint flush() {
+        if (replica.survivor != null) {
+            replica.survivor.flush();
+        }
         Role flushedRole;
         do {
             flushedRole = replica.getRole();
@@ -438,6 +479,17 @@ public final class RaftNode {
             replica.becomeFollower(message.term(), senderId);
         }
         replica.getRole().handleMessage(senderId, message);
+    }
+
+    private void handleFenceMessage(long senderId, Message message) {
+        if (message.term() > getTerm()) {
+            replica.becomeFollower(message.term(), Replica.NO_NODE);
+        }
+        if (replica.survivor != null && message instanceof Message.FenceRequest request) {
+            replica.survivor.handleRequest(senderId, request);
+        } else if (replica.survivor != null && message instanceof Message.FenceResponse response) {
+            replica.survivor.handleResponse(senderId, response);
+        }
     }
 
     private void evictEntries() {

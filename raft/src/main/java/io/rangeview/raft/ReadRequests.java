@@ -7,14 +7,19 @@ package io.rangeview.raft;
  * completes all reads with the same or a lower id. Invariant: {@code answeredId <= sentId}.
  */
 final class ReadRequests {
-    private final RaftOutput output;
+    @FunctionalInterface
+    interface Listener {
+        void completeReads(long readId, long readIndex);
+    }
+
+    private final Listener listener;
     private long sentId;
     private long answeredId;
     private long newestReadId;
     private boolean isRetryDue;
 
-    ReadRequests(long initialId, RaftOutput output) {
-        this.output = output;
+    ReadRequests(long initialId, Listener listener) {
+        this.listener = listener;
         sentId = initialId;
         answeredId = initialId;
     }
@@ -39,10 +44,18 @@ final class ReadRequests {
         isRetryDue = true;
     }
 
+    long getSentId() {
+        return sentId;
+    }
+
+    boolean isUnanswered(long requestId) {
+        return requestId > answeredId && requestId <= sentId;
+    }
+
     void handleResponse(long requestId, long readIndex) {
-        if (requestId > answeredId && requestId <= sentId) {
+        if (isUnanswered(requestId)) {
             answeredId = requestId;
-            output.completeReads(requestId, readIndex);
+            listener.completeReads(requestId, readIndex);
         }
     }
 }

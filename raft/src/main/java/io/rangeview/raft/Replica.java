@@ -39,6 +39,10 @@ final class Replica {
     @Nullable
     Witness witness;
 
+    /** Null if the replica serves no read without a leader. */
+    @Nullable
+    FencedSurvivor survivor;
+
     private final List<WithheldMessage> withheldMessages = new ArrayList<>();
     private HardState hardState;
 
@@ -74,7 +78,7 @@ final class Replica {
         this.output = output;
         this.random = random;
         log = new ReplicaLog(state, output);
-        reads = new ReadRequests(drawRequestId(random), output);
+        reads = new ReadRequests(drawRequestId(random), output::completeReads);
         hardState = state.hardState();
         role = new Follower(this, NO_NODE);
     }
@@ -110,6 +114,17 @@ final class Replica {
 
     boolean hasCaughtUp() {
         return hasCaughtUp;
+    }
+
+    boolean hasLedCurrentTerm() {
+        return ledTerm == getTerm();
+    }
+
+    /** Returns the last entry that may leave this replica. A {@link FencedSurvivor} relies on the leader of a bare majority having synced what it sent. */
+    long getSendableIndex() {
+        return log.getMemberships().hasBareMajorityWith(id) && log.getTerms().getLastTerm() == ledTerm
+                ? log.getDurableIndex()
+                : log.getLastIndex();
     }
 
     boolean isEligible() {
@@ -269,6 +284,9 @@ final class Replica {
     private void changeRole(Role newRole) {
         if (newRole.getLeaderId() != NO_NODE) {
             unverifiedVoterIds.clear();
+            if (survivor != null) {
+                survivor.handleLeader(newRole.getLeaderId());
+            }
         }
         role = newRole;
         reads.retryUnanswered();

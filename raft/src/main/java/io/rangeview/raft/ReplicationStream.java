@@ -90,14 +90,15 @@ final class ReplicationStream {
         }
         ReplicaLog log = replica.log;
         RaftOptions options = replica.options;
-        while (nextIndex <= log.getLastIndex()
+        long sendableIndex = replica.getSendableIndex();
+        while (nextIndex <= sendableIndex
                 && !isLoading
                 && inflightBytes < options.maxInflightBytes()
                 && inflightEntries < options.maxInflightEntries()) {
-            long windowEndIndex = nextIndex + options.maxInflightEntries() - inflightEntries - 1;
+            long windowEndIndex =
+                    Math.min(nextIndex + options.maxInflightEntries() - inflightEntries - 1, sendableIndex);
             if (nextIndex >= log.getFirstCachedIndex()) {
-                long lastIndex = Math.min(windowEndIndex, log.getLastIndex());
-                sendAppend(log.getCachedEntries(nextIndex, lastIndex, options.maxAppendBytes()));
+                sendAppend(log.getCachedEntries(nextIndex, windowEndIndex, options.maxAppendBytes()));
             } else {
                 isLoading = true;
                 long lastIndex = Math.min(windowEndIndex, log.getFirstCachedIndex() - 1);

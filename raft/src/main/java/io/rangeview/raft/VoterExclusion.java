@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * counted   -> suspended  it has failed or sent no verified reply for exclusionTicks, while the other counted voters are an active majority that holds the commit index
+ * counted   -> suspended  it is stopping, no counted voter is absent, and the other counted voters are an active majority that has caught up
  * suspended -> excluded   the voter is still inactive
- * excluded  -> suspended  the voter is active: it replies, is verified, can sync and has not failed
+ * excluded  -> suspended  the voter is active: it replies, is verified, can sync, and has neither failed nor is stopping
  * suspended -> counted    the voter is active
  * </pre>
  *
@@ -84,22 +85,24 @@ final class VoterExclusion {
     boolean isTransitionPending() {
         Membership current = replica.getMembership();
         for (Long nodeId : current.suspendedVoters()) {
-            if (isActive(nodeId) || !current.excludedVoters().contains(nodeId)) {
+            if (isActiveAndStaying(nodeId) || !current.excludedVoters().contains(nodeId)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Returns the membership that may follow the latest if that is committed and not joint, or null to keep it. */
+    /** Returns the membership that may follow the latest if that is committed and not joint, or null to keep it. A voter that holds {@code caughtUpIndex} has caught up. */
     @Nullable
-    Membership findNextMembership() {
+    Membership findNextMembership(long caughtUpIndex) {
         Membership current = replica.getMembership();
         if (current.suspendedVoters().isEmpty() && !hasAbsentMember()) {
-            return null;
+            return suspendStoppingVoter(current, caughtUpIndex);
         }
-        boolean hasActiveMajority = current.hasMajority(
-                nodeId -> !current.suspendedVoters().contains(nodeId) && isActive(nodeId) && hasCommitIndex(nodeId));
+        boolean hasActiveMajority =
+                current.hasMajority(nodeId -> !current.suspendedVoters().contains(nodeId)
+                        && isActive(nodeId)
+                        && hasIndex(nodeId, replica.log.getCommitIndex()));
         List<Long> suspendedIds = new ArrayList<>();
         List<Long> excludedIds = new ArrayList<>();
         for (long nodeId : current.voters()) {
@@ -107,7 +110,7 @@ final class VoterExclusion {
                 if (hasActiveMajority && isAbsent(nodeId)) {
                     suspendedIds.add(nodeId);
                 }
-            } else if (!isActive(nodeId)) {
+            } else if (!isActiveAndStaying(nodeId)) {
                 suspendedIds.add(nodeId);
                 excludedIds.add(nodeId);
             } else if (current.excludedVoters().contains(nodeId)) {
@@ -115,7 +118,45 @@ final class VoterExclusion {
             }
         }
         Membership next = current.withSuspensions(suspendedIds, excludedIds);
-        return next.equals(current) ? null : next;
+        return next.equals(current) ? suspendStoppingVoter(current, caughtUpIndex) : next;
+    }
+
+    /** An absent voter goes first, because its suspension needs the stopping one. */
+    private @Nullable Membership suspendStoppingVoter(Membership current, long caughtUpIndex) {
+        for (ReplicationStream stream : members.getStreams()) {
+            long stoppingId = stream.followerId;
+            if (isStopping(stream)
+                    && current.isCountedVoter(stoppingId)
+                    && !replica.isReturnExpected.test(stoppingId)
+                    && current.voters().stream().filter(current::isCountedVoter).allMatch(this::isConnectedAndActive)
+                    && current.hasMajority(nodeId -> nodeId != stoppingId
+                            && current.isCountedVoter(nodeId)
+                            && hasIndex(nodeId, caughtUpIndex))) {
+                return current.withSuspensions(
+                        current.voters().stream()
+                                .filter(nodeId -> nodeId == stoppingId || !current.isCountedVoter(nodeId))
+                                .toList(),
+                        current.excludedVoters());
+            }
+        }
+        return null;
+    }
+
+    private boolean isConnectedAndActive(long nodeId) {
+        return isActive(nodeId) && (nodeId == replica.id || replica.isConnected.test(nodeId));
+    }
+
+    private boolean isActiveAndStaying(long nodeId) {
+        ReplicationStream stream = members.findStream(nodeId);
+        return isActive(nodeId) && (stream == null || !isStopping(stream));
+    }
+
+    /** It lasts beyond the end of the process, whose last replies are still recent then. */
+    private boolean isStopping(ReplicationStream stream) {
+        MemberProgress progress = stream.progress;
+        return progress.stoppingTick != 0
+                && progress.responseTick.getVerifiedValue()
+                        < progress.stoppingTick + replica.options.minElectionTicks();
     }
 
     private boolean isActive(long nodeId) {
@@ -125,9 +166,9 @@ final class VoterExclusion {
                 && (stream == null || (stream.progress.isVerified() && members.isResponsive(stream)));
     }
 
-    private boolean hasCommitIndex(long nodeId) {
+    private boolean hasIndex(long nodeId, long index) {
         ReplicationStream stream = members.findStream(nodeId);
-        return stream == null || stream.progress.matchIndex.getValue() >= replica.log.getCommitIndex();
+        return stream == null || stream.progress.matchIndex.getValue() >= index;
     }
 
     private boolean isAbsent(long nodeId) {

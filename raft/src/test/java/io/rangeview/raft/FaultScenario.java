@@ -68,11 +68,17 @@ final class FaultScenario {
         return this;
     }
 
+    FaultScenario enableFencing() {
+        group.isFencingEnabled = true;
+        return this;
+    }
+
     void injectFaults() {
         int faultInterval = random.nextInt(3, 30);
         for (int step = 0; step < STEP_COUNT; step++) {
             group.proposeCommands(pickReplica(), random.nextInt(6));
             pickReplica().startRead();
+            group.replicas.forEach(SimulatedReplica::startFencedRead);
             if (random.nextInt(faultInterval) == 0) {
                 injectFault();
                 redrawStallReports();

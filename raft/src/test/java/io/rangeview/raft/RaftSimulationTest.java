@@ -51,6 +51,15 @@ class RaftSimulationTest {
     }
 
     @Test
+    void staysSafeAndRecoversWithFencedSurvivors() {
+        runSeeds(
+                "staysSafeAndRecoversWithFencedSurvivors",
+                seed -> new FaultScenario(seed, seed % 2 == 0 ? OldDisks.UNVERIFIED : OldDisks.NONE)
+                        .enableFencing()
+                        .enableStallReports(seed));
+    }
+
+    @Test
     void staysSafeWithDelayedElectionsAndOldDisks() {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + 25 * SEED_COUNT; seed++) {
             DelayedElectionScenario scenario = new DelayedElectionScenario(seed);

@@ -19,6 +19,7 @@ final class SafetyChecker {
     private final TreeMap<Long, Long> commitIndexesByTerm = new TreeMap<>();
     private AppliedPosition committedPosition;
     private long highestCommitIndex;
+    private long highestFencedCommitIndex;
     private boolean ignoresIncompleteLeaders;
 
     SafetyChecker(Membership foundingMembership) {
@@ -92,6 +93,14 @@ final class SafetyChecker {
 
     void recordCommitIndex(long commitIndex) {
         highestCommitIndex = Math.max(highestCommitIndex, commitIndex);
+    }
+
+    /** A later leader must have the entries that a fenced survivor has committed, but a read may miss them until then. */
+    void checkFencedCommit(LogPosition position) {
+        if (position.index() > highestFencedCommitIndex) {
+            highestFencedCommitIndex = position.index();
+            checkLeaderCompleteness(position.term(), position.index());
+        }
     }
 
     void checkAppliedEntry(long nodeId, Entry entry) {

@@ -48,6 +48,9 @@ final class SimulatedGroup {
     /** Whether a replica that restarts on its own disk can prove that, and replicas know their connections. */
     boolean areProofsEnabled;
 
+    boolean knowsConnections;
+    boolean isFencingEnabled;
+
     /** The probability of each of loss, duplication and a long delay. */
     double faultProbability;
 

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** One {@link RaftNode} with a disk that loses unsynced writes in a crash, and a state machine that applies at once. */
-final class SimulatedReplica implements RaftOutput {
+final class SimulatedReplica implements RaftOutput, FenceEnvironment {
     private record Read(long readId, long commitIndexAtRequest) {}
 
     final long id;
@@ -15,6 +15,7 @@ final class SimulatedReplica implements RaftOutput {
     private final SimulatedGroup group;
     private final ArrayDeque<Consumer<DiskImage>> unsyncedWrites = new ArrayDeque<>();
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private final ArrayDeque<Read> fencedReads = new ArrayDeque<>();
     private final Set<LogPosition> syncedPositions = new HashSet<>();
     private long highestSnapshotIndex;
     private DiskImage durableImage;
@@ -31,6 +32,8 @@ final class SimulatedReplica implements RaftOutput {
     private boolean isDiskProven;
     private int completedReadCount;
     private int restoredSnapshotCount;
+    private int fencedReadCount;
+    private long wallClockOffsetMillis;
 
     SimulatedReplica(SimulatedGroup group, long id, AppliedPosition initialPosition) {
         this.group = group;
@@ -63,6 +66,14 @@ final class SimulatedReplica implements RaftOutput {
         return completedReadCount;
     }
 
+    int getFencedReadCount() {
+        return fencedReadCount;
+    }
+
+    void setWallClockOffsetMillis(long offsetMillis) {
+        wallClockOffsetMillis = offsetMillis;
+    }
+
     int getRestoredSnapshotCount() {
         return restoredSnapshotCount;
     }
@@ -85,8 +96,10 @@ final class SimulatedReplica implements RaftOutput {
         if (isWitness()) {
             node.becomeWitness(currentImage.releasableIndex, this::saveWitnessPosition);
         }
+        node.setFenceEnvironment(this);
         node.setDiskStallDetector(group.stalledNodeIds::contains);
-        node.setConnectionDetector(nodeId -> group.areProofsEnabled && group.isConnected(id, nodeId));
+        node.setConnectionDetector(
+                nodeId -> (group.areProofsEnabled || group.knowsConnections) && group.isConnected(id, nodeId));
         node.setReturnDetector(group.returningNodeIds::contains);
         if (isDiskProven) {
             node.markDiskCurrent();
@@ -100,6 +113,7 @@ final class SimulatedReplica implements RaftOutput {
         persistWrites(group.random.nextInt(unsyncedWrites.size() + 1));
         unsyncedWrites.clear();
         reads.clear();
+        fencedReads.clear();
         node = null;
         incarnation++;
         isFlushScheduled = false;
@@ -151,8 +165,17 @@ final class SimulatedReplica implements RaftOutput {
     }
 
     void startRead() {
-        handleInput(
-                raftNode -> reads.add(new Read(raftNode.requestReadIndex(), group.checker.getHighestCommitIndex())));
+        // A fenced survivor's own commit index can be the higher one.
+        handleInput(raftNode -> reads.add(new Read(
+                raftNode.requestReadIndex(),
+                Math.max(group.checker.getHighestCommitIndex(), raftNode.getCommitIndex()))));
+    }
+
+    void startFencedRead() {
+        if (isRunning() && node.isFencedSurvivor()) {
+            handleInput(raftNode -> fencedReads.add(
+                    new Read(raftNode.requestFencedReadIndex(), group.checker.getHighestCommitIndex())));
+        }
     }
 
     /** Makes the state machine durable, and deletes all but {@code retainedCount} of the entries that it covers. */
@@ -225,6 +248,29 @@ final class SimulatedReplica implements RaftOutput {
         }
     }
 
+    @Override
+    public boolean isFencingEnabled() {
+        return group.isFencingEnabled;
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return getMonotonicMicros() + 1000 * wallClockOffsetMillis;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return 1000 * group.getNowMillis();
+    }
+
+    @Override
+    public void completeFencedReads(long readId, long readIndex) {
+        while (!fencedReads.isEmpty() && fencedReads.getFirst().readId() <= readId) {
+            group.checker.checkReadIndex(id, fencedReads.removeFirst().commitIndexAtRequest(), readIndex);
+            fencedReadCount++;
+        }
+    }
+
     private void restoreSnapshot(AppliedPosition snapshot) {
         isPullingSnapshot = false;
         if (snapshot.index() > applied.index()) {
@@ -278,7 +324,13 @@ final class SimulatedReplica implements RaftOutput {
             group.checker.checkLeaderCompleteness(node.getTerm(), node.getCommitIndex());
         }
         isDiskProven |= group.areProofsEnabled && node.isDurablyVerified();
-        group.checker.recordCommitIndex(node.getCommitIndex());
+        if (node.isLeader() || !group.isFencingEnabled) {
+            group.checker.recordCommitIndex(node.getCommitIndex());
+        }
+        if (node.getLeaderCommitIndex() < node.getCommitIndex()) {
+            group.checker.checkFencedCommit(
+                    node.findLastPositionAtMost(new LogPosition(node.getCommitIndex(), node.getTerm())));
+        }
         if (isWitness()) {
             applied = applied.advanceToBase(currentImage.base); // It applies the rest only for the checker.
         }

@@ -21,6 +21,7 @@ import io.rangeview.protocol.CqlServerOptions;
 import io.rangeview.query.system.SizeEstimatesTable;
 import io.rangeview.query.system.ViewStatusSource;
 import io.rangeview.query.system.ViewStatusTable;
+import io.rangeview.replication.PlannedStop;
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.netty.FailStop;
@@ -379,11 +380,25 @@ final class NodeInstance {
         adapter.setCqlServer(null);
         if (reason instanceof StopReason.Requested) {
             LOGGER.info("Handing over leadership and stopping");
-            node.handOverLeadership()
-                    .thenCompose(_ -> node.storeCheckpoints())
-                    .orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .exceptionally(_ -> null)
-                    .join();
+            awaitStopStep(node.handOverLeadership(), HANDOVER_TIMEOUT);
+            awaitStopStep(
+                    node.awaitSafeStop().thenAccept(NodeInstance::logUnsafeGroups),
+                    HANDOVER_TIMEOUT.plusNanos(PlannedStop.MAX_WAIT_NANOS));
+            awaitStopStep(node.storeCheckpoints(), HANDOVER_TIMEOUT);
+        }
+    }
+
+    private static void awaitStopStep(CompletableFuture<Void> step, Duration timeout) {
+        step.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join();
+    }
+
+    private static void logUnsafeGroups(int groupCount) {
+        if (groupCount > 0) {
+            LOGGER.warn(
+                    "Stopping although {} Raft groups cannot continue without this node, or still count it",
+                    groupCount);
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the nodes of a local cluster, and waits for the result. */
 public final class NodeController {
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(90);
 
     /** Views need a few probe rounds after a restart. A cluster that is unhealthy for longer still serves. */
     private static final Duration HEALTH_GRACE_PERIOD = Duration.ofSeconds(5);

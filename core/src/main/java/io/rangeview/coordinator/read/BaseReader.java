@@ -177,6 +177,10 @@ public record BaseReader(
         return RowKeys.getTokenKeyRange(request.tableId(), token, token);
     }
 
+    private static List<KeyRange> listSnapshotKeys(ReadRequest request) {
+        return request.listsSnapshotKeys() ? request.subranges() : List.of(getReadableKeys(request));
+    }
+
     private void submitRead(
             BaseReplica replica, ReadRequest request, ReadStart start, long deadlineNanos, Consumer<Reply> callback) {
         if (acceptsWritesToPredecessor(replica.getSchema().getSchema(), request)) {
@@ -262,9 +266,8 @@ public record BaseReader(
         StoreSnapshot snapshot = replica.getStore().openSnapshot();
         ViewSnapshot retainedSnapshot = null;
         try {
-            List<KeyRange> keyRanges =
-                    request.listsSnapshotKeys() ? request.subranges() : List.of(getReadableKeys(request));
-            if (keyRanges.stream().anyMatch(keys -> replica.hasPassedPartAfter(start.startIndex(), keys))) {
+            if (listSnapshotKeys(request).stream()
+                    .anyMatch(keys -> replica.hasPassedPartAfter(start.startIndex(), keys))) {
                 return new ReadOutcome(null, null);
             }
             SnapshotState state = new SnapshotState(
@@ -322,6 +325,8 @@ public record BaseReader(
             reply = Reply.createUnavailable("its replica stopped serving during the read");
         } else if (!isComplete) {
             reply = Reply.createUnavailable("no majority of its replicas confirmed the read");
+        } else if (replica.hasRowsInDoubt(() -> listSnapshotKeys(request))) {
+            reply = Reply.createUnavailable("it has no leader, and these rows were being written when that failed");
         } else if (replica.isPlanStale(request.tableId(), request.schemaVersion())) {
             reply = new Reply.Failure(RequestException.createStaleSchema(request.tableId()));
         } else {

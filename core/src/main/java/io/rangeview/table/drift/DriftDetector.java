@@ -48,6 +48,9 @@ public final class DriftDetector {
         /** Returns whether the replica leads a group with witnesses, whose commits need no other replica. */
         boolean leadsWitnesses();
 
+        /** Returns whether the replica serves reads without a leader, so that the other replicas cannot catch up with it. */
+        boolean isFenced();
+
         boolean isReachable(long nodeId);
 
         /** Returns the last candidate since the replica opened whose write it has not merged with the stored rows, or 0. */
@@ -334,7 +337,7 @@ public final class DriftDetector {
         }
         if (reportedIndex <= getConfirmedIndex()) {
             survivor.endSilence();
-        } else if (survivor.continueSilence(nowNanos, mayServeAlone(), hasReachablePeer())) {
+        } else if (survivor.continueSilence(nowNanos, mayServeAlone(), !local.isFenced() && hasReachablePeer())) {
             actions.startEntryAudit();
         }
     }
@@ -345,7 +348,10 @@ public final class DriftDetector {
     }
 
     private boolean mayServeAlone() {
-        return local.leadsWitnesses() && !isDisputed() && !local.isSuspect() && !local.isDamaged();
+        return (local.leadsWitnesses() || local.isFenced())
+                && !isDisputed()
+                && !local.isSuspect()
+                && !local.isDamaged();
     }
 
     private Match getVerifiedMatch() {
@@ -371,7 +377,9 @@ public final class DriftDetector {
             peerCandidateIndexes = List.of();
             areOtherChainsLost = false;
         }
-        survivor.handleMatch(match.index());
+        if (!local.isFenced() || getConfirmedIndex() >= reportedIndex) {
+            survivor.handleMatch(match.index());
+        }
         reportVerifiedAfter(previousIndex);
     }
 

@@ -5,11 +5,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a replica serve reads and proofs while witnesses keep its range's majority, and no other replica is left to match its delta chain.
+ * Lets a replica serve reads and proofs while witnesses keep its range's majority or it is a fenced survivor, and no other replica is left to match its delta chain.
  *
  * <pre>
- * inactive -> auditing  it leads, entries are unconfirmed, and the other replicas are unreachable or have reported no chain for 2 s
- * auditing -> serving   a quorum has confirmed that it leads, no entry since the last match of a majority is an unmerged candidate,
+ * inactive -> auditing  entries are unconfirmed, and it is fenced, or it leads and the other replicas are unreachable or have reported no chain for 2 s
+ * auditing -> serving   it has obtained a read index, no entry since the last match of a majority is an unmerged candidate,
  *                       and the rows match their digests if unconfirmed entries have changed any
  * any      -> inactive  another replica has matched all that it has served, or it may no longer serve alone
  * </pre>

@@ -44,6 +44,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ public final class BaseReplica {
     private final WriteProposer proposer;
     private final ChainVerifier verifier;
     private final SurvivorCheck survivorCheck;
+    private final InDoubtRows inDoubtRows;
     private final ApplyCost applyCost;
     private final DeletedSpans deletedSpans;
     private final PendingDeleteTracker pendingDeletes;
@@ -141,6 +143,7 @@ public final class BaseReplica {
                 state.getIntents().encodeState());
         this.verifier = new ChainVerifier(environment, chainSender, this, observer);
         this.survivorCheck = new SurvivorCheck(environment, this);
+        this.inDoubtRows = new InDoubtRows(member.getRaftGroup(), openingIndex);
     }
 
     public int getRange() {
@@ -312,17 +315,32 @@ public final class BaseReplica {
      * matched another replica's since.
      */
     public void confirmFreshness(IndexWaiters.Callback callback) {
-        if (hasLostLeader()) {
+        confirmFreshness(false, callback);
+    }
+
+    private void confirmFreshness(boolean acceptsFence, IndexWaiters.Callback callback) {
+        boolean isFenced = acceptsFence && getRaftGroup().isFencedSurvivor();
+        if (!isFenced && hasLostLeader()) {
             callback.handleResult(false);
             return;
         }
-        requestReadIndex(readIndex -> {
+        LongConsumer verification = readIndex -> {
             if (readIndex < 0) {
                 callback.handleResult(false);
             } else {
                 verifier.awaitVerified(readIndex, callback);
             }
-        });
+        };
+        if (isFenced) {
+            getRaftGroup().requestFencedReadIndex(verification);
+        } else {
+            requestReadIndex(verification);
+        }
+    }
+
+    /** Returns whether a base read of {@code keyRanges} must be refused, after it has read its snapshot; see {@link InDoubtRows}. */
+    public boolean hasRowsInDoubt(Supplier<List<KeyRange>> keyRanges) {
+        return inDoubtRows.overlapsAny(keyRanges);
     }
 
     /** Returns whether a read should go to another replica, because this one has reached no leader for {@link #MAX_LEADER_WAIT_NANOS}. */
@@ -335,11 +353,11 @@ public final class BaseReplica {
         return leaderId != ShardRuntime.NO_NODE && environment.transport().isReachable(leaderId);
     }
 
-    /** As {@link #confirmFreshness}, and then waits for the intents that lock any of {@code keys}. It passes null, or a refusal. */
+    /** As {@link #confirmFreshness}, and then waits for the intents that lock any of {@code keys}. It passes null, or a refusal. A fenced survivor confirms it too. */
     public void confirmRead(KeyRange keys, Consumer<@Nullable Reply> callback) {
         IndexWaiters.Callback finish = isConfirmed -> callback.accept(
                 isConfirmed ? null : Reply.createUnavailable("no majority of its replicas confirmed the read"));
-        confirmFreshness(isConfirmed -> {
+        confirmFreshness(true, isConfirmed -> {
             if (!isConfirmed || !intents.hasIntents()) {
                 finish.handleResult(isConfirmed);
                 return;
@@ -667,6 +685,9 @@ public final class BaseReplica {
         }
         pendingDeletes.finishStoreWrite();
         changeLogReads.addRecord(record.getLastIndex(), state.getChangeLogBytes() - record.byteOffset());
+        inDoubtRows.addRecord(
+                record,
+                schema.getSchema().version() != state.getSchema().getSchema().version());
         position = batch.position();
         schema = state.getSchema();
         publishChangeLogExtent();

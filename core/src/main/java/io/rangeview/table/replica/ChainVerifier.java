@@ -287,6 +287,11 @@ public final class ChainVerifier {
         }
 
         @Override
+        public boolean isFenced() {
+            return replica.getRaftGroup().isFencedSurvivor();
+        }
+
+        @Override
         public boolean isReachable(long nodeId) {
             return environment.transport().isReachable(nodeId);
         }
@@ -361,7 +366,7 @@ public final class ChainVerifier {
 
         @Override
         public void startEntryAudit() {
-            replica.requestReadIndex(readIndex -> {
+            replica.getRaftGroup().requestFencedReadIndex(readIndex -> {
                 if (readIndex < 0 || replica.isClosed()) {
                     detector.cancelEntryAudit();
                 } else if (replica.getAppliedChain() == detector.getConfirmedChain()) {

@@ -131,7 +131,9 @@ final class ProofRounds {
         for (RangeSource range : ranges) {
             if (range.hasLiveFeeds()) {
                 round.pendingCount++;
-                range.getReplica().requestReadIndex(readIndex -> awaitRelease(round, range, readIndex));
+                range.getReplica()
+                        .getRaftGroup()
+                        .requestFencedReadIndex(readIndex -> awaitRelease(round, range, readIndex));
             }
         }
         finishConfirmation(round);

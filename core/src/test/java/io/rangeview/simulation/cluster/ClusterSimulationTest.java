@@ -135,6 +135,19 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKey("cut_read");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SHIPMENTS", "TRANSACTIONS", "STREAM", "INDEXES", "EXPIRIES"})
+    void fencedSurvivorsKeepEveryPromise(Workload workload) {
+        long survivorCount = 0;
+        for (long seed = 0; seed < 3; seed++) {
+            ClusterSimulation simulation = new ClusterSimulation(Scenario.FENCED_SURVIVORS, workload, seed);
+            simulation.run();
+            survivorCount += simulation.getCluster().getEventCounts().getOrDefault("fenced_survivor", 0L);
+        }
+
+        assertThat(survivorCount).isPositive();
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

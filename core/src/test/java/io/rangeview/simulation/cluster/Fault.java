@@ -54,5 +54,7 @@ public enum Fault {
     PREFERRED_SITE_CHANGE,
 
     /** One disk or all are nearly full, full or without any space. */
-    FULL_DISK
+    FULL_DISK,
+    /** One node or a rack stops, a further node crashes or is cut off from the running ones, and the stopped ones return long before it. */
+    FAILURE_DURING_RESTART
 }

@@ -18,6 +18,7 @@ import io.rangeview.transport.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -163,6 +164,7 @@ final class FaultSchedule {
             case STORED_DRIFT -> replicaFaults.damageRows(machine);
             case FULL_DISK ->
                 (random.nextInt(3) == 0 ? cluster.getMachines() : List.of(machine)).forEach(this::fillDisk);
+            case FAILURE_DURING_RESTART -> failNodeDuringRestart(machine);
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
                 reportViewLag(
@@ -179,6 +181,48 @@ final class FaultSchedule {
             machine.crash();
             undoLater("outage of " + machine, machine::start);
         }
+    }
+
+    private void failNodeDuringRestart(Machine failed) {
+        if (hasActiveFault()) {
+            return;
+        }
+        List<Machine> others = cluster.getMachines().stream()
+                .filter(machine -> machine.isRunning() && !machine.equals(failed))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(others, random);
+        int stoppedCount = Math.min(
+                others.size(), cluster.getLatestMetadata().replicaLayout().getVoterCount() / 2);
+        List<Machine> stopped = others.subList(0, stoppedCount);
+        List<InetSocketAddress> runningAddresses = others.subList(stoppedCount, others.size()).stream()
+                .map(Machine::getAddress)
+                .toList();
+        cluster.logEvent("stop " + stopped + ", and then fail " + failed);
+        stopped.forEach(Machine::stopWhenSafe);
+        long failureNanos = random.nextLong(500, 3000) * MILLISECOND;
+        long returnNanos = failureNanos + random.nextLong(4000) * MILLISECOND;
+        latestDurationNanos = returnNanos + random.nextLong(3000, 12_000) * MILLISECOND;
+        activeFaultCount++;
+        simulator.schedule(
+                failureNanos,
+                random.nextInt(3) == 0
+                        ? () -> network.partition(List.of(failed.getAddress()), runningAddresses)
+                        : failed::crash);
+        simulator.schedule(
+                returnNanos,
+                () -> stopped.forEach(machine -> {
+                    machine.crash();
+                    machine.start();
+                }));
+        simulator.schedule(latestDurationNanos, () -> {
+            if (cluster.getMachines().stream().anyMatch(Machine::hasFencedSurvivor)) {
+                cluster.countEvent("fenced_survivor");
+            }
+            cluster.logEvent("end the failure of " + failed);
+            activeFaultCount--;
+            network.healPartitions();
+            failed.start();
+        });
     }
 
     private String drawSite() {

@@ -175,6 +175,20 @@ public final class Machine {
         process.kill();
     }
 
+    /** Ends the process as SIGTERM does, once its stop is safe. */
+    public void stopWhenSafe() {
+        SimulatedProcess stoppingProcess = process;
+        callNode(stopping -> {
+            var _ = stopping.handOverLeadership()
+                    .thenCompose(_ -> stopping.awaitSafeStop())
+                    .thenRun(() -> simulator.schedule(0, () -> {
+                        if (stoppingProcess.isAlive()) {
+                            stoppingProcess.kill();
+                        }
+                    }));
+        });
+    }
+
     public void retire() {
         crash();
         isRetired = true;
@@ -212,6 +226,10 @@ public final class Machine {
 
     public boolean hasUnresolvedMismatch(int range) {
         return isNodeStarted && node.hasUnresolvedMismatch(range);
+    }
+
+    boolean hasFencedSurvivor() {
+        return isRunning() && node.hasFencedSurvivor();
     }
 
     boolean isSkipInjected() {

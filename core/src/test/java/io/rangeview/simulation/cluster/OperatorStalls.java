@@ -24,7 +24,8 @@ public final class OperatorStalls {
             Fault.PARTITION,
             Fault.ONE_WAY_PARTITION,
             Fault.CHANNEL_LOSS,
-            Fault.SITE_LOSS);
+            Fault.SITE_LOSS,
+            Fault.FAILURE_DURING_RESTART);
 
     private final Simulator simulator;
     private final List<InjectedFault> injectedFaults = new ArrayList<>();

@@ -93,7 +93,9 @@ enum Scenario {
             Fault.LAYOUT_CHANGE, Fault.SCHEMA_CHANGE, Fault.REBUILD, Fault.REPAIR, Fault.ADD_NODE, Fault.REMOVE_NODE),
     WITNESS_MIXED(Fault.values()),
     /** As {@link #MIXED_SITES}, with witnesses. */
-    WITNESS_MIXED_SITES(Fault.values());
+    WITNESS_MIXED_SITES(Fault.values()),
+    /** Fenced survivors serve reads, in any layout, while disks are restored and replicas move. */
+    FENCED_SURVIVORS(Fault.FAILURE_DURING_RESTART, Fault.OLD_DISK, Fault.ADD_NODE, Fault.SCHEMA_CHANGE);
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -114,6 +116,7 @@ enum Scenario {
                 || this == WITNESS_MIXED_SITES;
         return faults.stream()
                 .filter(fault -> hasFiveReplicas() || hasWitnesses() || !FIVE_VOTER_FAULTS.contains(fault))
+                .filter(fault -> !isMixed || fault != Fault.FAILURE_DURING_RESTART)
                 .filter(fault -> hasSites() || !SITE_FAULTS.contains(fault))
                 .filter(fault -> !isMixed || (fault != Fault.LOST_MAJORITY && random.nextInt(3) == 0))
                 .toList();
@@ -135,6 +138,10 @@ enum Scenario {
     }
 
     ClusterShape drawShape(SplittableRandom random) {
+        if (this == FENCED_SURVIVORS && random.nextBoolean()) {
+            return ClusterShape.drawWithLayout(
+                    random, random.nextInt(3) == 0 ? ReplicaLayout.FIVE_REPLICAS : ReplicaLayout.TWO_WITNESSES);
+        }
         if (hasSites()) {
             ClusterShape shape = this == SITES && random.nextBoolean()
                     ? ClusterShape.drawWithLayout(random, ReplicaLayout.FIVE_REPLICAS)

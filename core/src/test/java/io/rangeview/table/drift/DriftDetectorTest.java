@@ -390,6 +390,11 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     }
 
     @Override
+    public boolean isFenced() {
+        return false;
+    }
+
+    @Override
     public boolean isReachable(long nodeId) {
         return true;
     }
