@@ -14,6 +14,7 @@ import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.ConditionResult;
@@ -185,10 +186,19 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public ReadBacklog getReadBacklog() {
+        ReadBacklog backlog = ReadBacklog.NONE;
+        for (int index = 0; index < coordinators.size() && backlog == ReadBacklog.NONE; index++) {
+            backlog = coordinators.get(index).getReadBacklog();
+        }
+        return backlog;
+    }
+
+    @Override
     public int getWriteLimit() {
         int minLimit = Integer.MAX_VALUE;
         for (ShardCoordinator coordinator : coordinators) {
-            minLimit = Math.min(minLimit, coordinator.getLimiter(true).getAvailableLimit());
+            minLimit = Math.min(minLimit, coordinator.getLimiter(true).getLimit());
         }
         return minLimit * coordinators.size();
     }

@@ -7,6 +7,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
@@ -88,6 +89,11 @@ public interface Database {
      */
     default boolean refuseIfOverloaded(boolean isKnownWrite) {
         return false;
+    }
+
+    /** Returns whether a connection that has a running read should hold back its next ones. */
+    default ReadBacklog getReadBacklog() {
+        return ReadBacklog.NONE;
     }
 
     /** Returns how many unfinished writes this node accepts, if each shard has the lowest limit of any. */

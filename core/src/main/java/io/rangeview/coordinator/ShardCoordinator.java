@@ -7,6 +7,7 @@ import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.read.ReplacedValues;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.flow.Connectivity;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.flow.RetryBudget;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.metrics.Counters;
@@ -50,7 +51,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 public final class ShardCoordinator {
     private static final long TICK_NANOS = ServiceLimits.READ_LATENCY_NANOS;
-    private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+    private static final long ATTEMPT_TIMEOUT_NANOS = ServiceLimits.ATTEMPT_TIMEOUT_NANOS;
 
     /** To the leader, to a majority, and for the confirmation of a condition.  */
     private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
@@ -60,6 +61,9 @@ public final class ShardCoordinator {
 
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final int MAX_BACKOFF_DOUBLINGS = 3;
+    /** So many unfinished reads keep the replicas busy. More of them would push their results out of the CPU caches. */
+    private static final int BACKLOG_READ_COUNT = 96;
+
     private static final long OVERLOAD_PAUSE_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
 
     private final CoordinatorEnvironment environment;
@@ -79,6 +83,7 @@ public final class ShardCoordinator {
     private final RetryBudget writeRetryBudget = new RetryBudget();
     private final DispatchWindow dispatchWindow = new DispatchWindow();
     private final HeldWrites heldWrites;
+    private final ReadThrottle readThrottle;
     private final long requestTimeoutNanos;
     /** When a write last failed because its range was overloaded. */
     private long lastOverloadNanos;
@@ -96,6 +101,7 @@ public final class ShardCoordinator {
             Duration requestTimeout) {
         this.environment = environment;
         this.runtime = environment.runtime();
+        this.readThrottle = readThrottle;
         this.relays = new RelaySelector(environment.runtime(), environment.transport());
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
         this.selector = new ReplicaSelector(environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS);
@@ -112,8 +118,7 @@ public final class ShardCoordinator {
         this.calls = new PendingCalls(environment, replyReservations);
         this.heldWrites = new HeldWrites(environment, calls, dispatchWindow, this::startAttempt);
         this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
-        this.writeLimiter =
-                ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), readLimiter);
+        this.writeLimiter = ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos());
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.lastOverloadNanos = runtime.getNowNanos() - ServiceLimits.MAX_VIEW_LAG_NANOS;
         this.nextCallId = runtime.random().nextLong();
@@ -165,6 +170,16 @@ public final class ShardCoordinator {
     /** Takes a sample of the {@link io.rangeview.flow.LoopDelayMeter}. */
     public void recordLoopDelay(long delayNanos) {
         dispatchWindow.recordLoopDelay(delayNanos, runtime.getNowNanos());
+    }
+
+    /** Returns whether this shard refuses writes, or is about to. */
+    public boolean isNearWriteLimit() {
+        return writeLimiter.isNearLimit();
+    }
+
+    /** Any thread may call this. */
+    ReadBacklog getReadBacklog() {
+        return readLimiter.getPermitCount() > BACKLOG_READ_COUNT ? readThrottle.getBacklog() : ReadBacklog.NONE;
     }
 
     CoordinatorEnvironment getEnvironment() {
@@ -356,7 +371,7 @@ public final class ShardCoordinator {
 
     private ConcurrencyLimiter getWriteWindow(long nodeId) {
         return writeWindowsByNodeId.computeIfAbsent(
-                nodeId, _ -> ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos(), null));
+                nodeId, _ -> ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos()));
     }
 
     private void handleReply(long callId, int attempt, Reply reply) {

@@ -35,7 +35,7 @@ public final class LoopDelayMeter {
     }
 
     /** Returns the lower of two samples, because a single one also shows a pause of the process. */
-    long getLocalDelayNanos() {
+    public long getLocalDelayNanos() {
         return Math.min(latestSampleNanos, previousSampleNanos);
     }
 

@@ -28,6 +28,9 @@ public final class ServiceLimits {
     /** The longest that a request should wait in a queue. Beyond it, refusing the excess is better than queueing it. */
     public static final long MAX_QUEUE_DELAY_NANOS = VIEW_LAG_NANOS / 4;
 
+    /** A coordinator repeats a request that has had no reply for this long. */
+    public static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(450);
+
     /** The lag of two replicas of a range from which writes to that range are refused. */
     public static final long MIN_REFUSAL_LAG_NANOS = VIEW_LAG_NANOS * 6 / 10;
 

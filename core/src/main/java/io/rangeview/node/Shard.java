@@ -11,6 +11,7 @@ import io.rangeview.coordinator.ShardCoordinator;
 import io.rangeview.coordinator.admission.ReplayMonitor;
 import io.rangeview.coordinator.admission.ViewLagMeter;
 import io.rangeview.flow.Connectivity;
+import io.rangeview.flow.CostScheduler;
 import io.rangeview.flow.DiskAdmission;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
@@ -94,6 +95,7 @@ final class Shard {
     private final RaftHost raftHost;
     private final ApplyBacklog applyBacklog;
     private final ViewLagMeter lagMeter;
+    private final CostScheduler costScheduler;
     private final NodeHealth health;
     private final SiteDistances distances;
     private final FeedSource feedSource;
@@ -156,6 +158,7 @@ final class Shard {
                 maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
         this.applyBacklog = new ApplyBacklog(runtime);
+        this.costScheduler = new CostScheduler(runtime.clock());
         this.lagMeter = new ViewLagMeter(runtime, this::sampleGate);
         transport.addPeerListener((_, isReachable) -> {
             if (!isReachable) {
@@ -194,7 +197,7 @@ final class Shard {
                 createProposerEnvironment(),
                 environment.baseStore(),
                 raftHost,
-                new ReplicaObservers(feedSource, scrubber));
+                new ReplicaObservers(feedSource, scrubber, costScheduler));
         this.views = new ViewHost(createSubscriberEnvironment(), shared.viewStorage(), gate);
         this.omittedRowFinder =
                 new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
@@ -202,7 +205,7 @@ final class Shard {
         this.digestClient =
                 new DigestClient(runtime, maintenanceTransport, this::getMetadata, health::isSlow, digestServer);
         ReadThrottle readThrottle =
-                new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), shared.memory());
+                new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), shared.memory(), costScheduler);
         ViewReader viewReader = new ViewReader(
                 runtime,
                 this::getMetadata,
@@ -497,6 +500,9 @@ final class Shard {
         maintenanceBudget.setDistanceNanos(distanceNanos);
         coordinator.setDistanceNanos(distanceNanos);
         coordinator.adjustWriteLimit();
+        costScheduler.handleTick(
+                Math.max(queueLagNanos, health.getLoopDelayMeter().getLocalDelayNanos()),
+                coordinator.isNearWriteLimit());
     }
 
     private @Nullable BaseReplica findReplica(int range) {

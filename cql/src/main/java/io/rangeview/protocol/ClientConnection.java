@@ -62,7 +62,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.channel = channel;
         this.isOverConnectionLimit = isOverConnectionLimit;
         this.usage = server.nodeUsage().createForConnection(limits);
-        this.readWindow = new ReadWindow(channel, usage);
+        this.readWindow = new ReadWindow(channel, usage, server.database()::getReadBacklog);
         this.queue = new ResponseQueue(channel, usage, this::handleSentBytes);
         this.format = new WireFormat(queue, usage);
         this.responseMemory = server.responseMemory()

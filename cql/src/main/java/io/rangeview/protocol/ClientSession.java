@@ -220,7 +220,7 @@ final class ClientSession {
         if (request instanceof StatementRequest read && server.statements().isReadOnly(request)) {
             lateResponseGuard.recordRead(header);
             Pacing pacing = Pacing.classifyRead(read, hasLowPriority);
-            ClientState arrivalClient = requests.startRead(request, client);
+            ClientState arrivalClient = requests.startRead(request, client).withConnection(channel::isActive);
             readWindow.submitRead(
                     header.streamId(),
                     () -> lateResponseGuard.isAbandoned(header),

@@ -1,11 +1,13 @@
 package io.rangeview.protocol;
 
 import io.netty.channel.Channel;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.flow.ServiceLimits;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -15,23 +17,34 @@ import org.agrona.collections.IntHashSet;
  *
  * <p>A read starts while the unsent responses and the expected results of the running reads fit the window. A read that is
  * late, as one of a range without a leader is, leaves the window, so that it holds up no read of another range.
+ *
+ * <p>While the node has a {@link ReadBacklog}, the window holds one read. The others cost least here, and a client that sends few reads passes
+ * those that send many. They are refused after a second, and sooner if writes are refused too, because they occupy stream ids that writes need.
  */
 final class ReadWindow {
     private static final long WINDOW_BYTES = 2 << 20;
     private static final int INITIAL_READ_COUNT = 8;
     private static final int ESTIMATE_WEIGHT = 8;
 
+    private static final long EXPIRY_INTERVAL_NANOS = ServiceLimits.READ_LATENCY_NANOS;
+
     private final Channel channel;
+    private final Supplier<ReadBacklog> backlogSupplier;
     private final InFlightUsage usage;
     private final IntHashSet runningStreamIds = new IntHashSet();
     private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
     private long expectedResultBytes = WINDOW_BYTES / INITIAL_READ_COUNT;
+    /** The sum of the expiry intervals so far. It advances while reads wait behind running ones. */
+    private long waitClockNanos;
+
     private boolean isExpiryScheduled;
     private boolean isStartQueued;
 
-    private record WaitingRead(int streamId, BooleanSupplier isAbandoned, Runnable starter, Consumer<String> refuser) {}
+    private record WaitingRead(
+            int streamId, long arrivalNanos, BooleanSupplier isAbandoned, Runnable starter, Consumer<String> refuser) {}
 
-    ReadWindow(Channel channel, InFlightUsage usage) {
+    ReadWindow(Channel channel, InFlightUsage usage, Supplier<ReadBacklog> backlogSupplier) {
+        this.backlogSupplier = backlogSupplier;
         this.channel = channel;
         this.usage = usage;
     }
@@ -44,7 +57,7 @@ final class ReadWindow {
         } else if (usage.exceedsShareOfRequests()) {
             refuser.accept("the connection has reached its share of the node's requests in flight");
         } else {
-            waitingReads.addLast(new WaitingRead(streamId, isAbandoned, starter, refuser));
+            waitingReads.addLast(new WaitingRead(streamId, waitClockNanos, isAbandoned, starter, refuser));
             scheduleExpiry();
         }
     }
@@ -77,25 +90,40 @@ final class ReadWindow {
                 read.starter().run();
             }
         }
+        refuseLateReads();
         scheduleExpiry();
+    }
+
+    private void refuseLateReads() {
+        ReadBacklog backlog = waitingReads.isEmpty() ? ReadBacklog.NONE : backlogSupplier.get();
+        if (backlog == ReadBacklog.NONE) {
+            return;
+        }
+        long maxWaitNanos =
+                backlog == ReadBacklog.BUSY ? ServiceLimits.VIEW_LAG_NANOS : ServiceLimits.MAX_QUEUE_DELAY_NANOS;
+        while (!waitingReads.isEmpty()
+                && waitClockNanos - waitingReads.getFirst().arrivalNanos() > maxWaitNanos) {
+            waitingReads.removeFirst().refuser().accept("the node has more reads than their share of its time allows");
+        }
     }
 
     private boolean hasRoom() {
         long unsentBytes = usage.getResponseBytes() - usage.getHeldResponseBytes();
         return unsentBytes + runningStreamIds.size() * expectedResultBytes < WINDOW_BYTES
-                && (unsentBytes == 0 || usage.findReachedResponseLimit() == null);
+                && (unsentBytes == 0 || usage.findReachedResponseLimit() == null)
+                && (runningStreamIds.isEmpty() || backlogSupplier.get() == ReadBacklog.NONE);
     }
 
     private void scheduleExpiry() {
         if (!isExpiryScheduled && !waitingReads.isEmpty() && !runningStreamIds.isEmpty()) {
             isExpiryScheduled = true;
-            var _ = channel.eventLoop()
-                    .schedule(this::expireRunningReads, ServiceLimits.READ_LATENCY_NANOS, TimeUnit.NANOSECONDS);
+            var _ = channel.eventLoop().schedule(this::expireRunningReads, EXPIRY_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
         }
     }
 
     private void expireRunningReads() {
         isExpiryScheduled = false;
+        waitClockNanos += EXPIRY_INTERVAL_NANOS;
         runningStreamIds.clear();
         startWaitingReads();
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.protocol.codec.FrameHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class LateResponseGuardTest {
-    private static final CqlLimits LIMITS = CqlLimits.createForHeap(1 << 30);
+    static final CqlLimits LIMITS = CqlLimits.createForHeap(1 << 30);
     private static final int RESULT_BYTES = 1000;
 
     private final Map<ChannelOption<?>, Object> socketOptions = new HashMap<>();
@@ -355,14 +356,15 @@ final class LateResponseGuardTest {
     void heldResponsesDelayNoOtherRead() {
         guard.submitResponse(sendRequest(1, 9_000), 3 << 20, () -> {});
 
-        new ReadWindow(channel, usage).submitRead(2, () -> false, () -> writtenResponses.add("timely"), _ -> {});
+        new ReadWindow(channel, usage, () -> ReadBacklog.NONE)
+                .submitRead(2, () -> false, () -> writtenResponses.add("timely"), _ -> {});
 
         assertThat(writtenResponses).containsExactly("timely");
     }
 
     @Test
     void startsNoWaitingReadWhoseIdHasArrivedAgain() {
-        ReadWindow window = new ReadWindow(channel, usage);
+        ReadWindow window = new ReadWindow(channel, usage, () -> ReadBacklog.NONE);
         usage.addResponseBytes(3 << 20);
         for (String name : List.of("abandoned", "timely")) {
             FrameHeader header = sendRequest(1, 0);

@@ -2,7 +2,6 @@ package io.rangeview.coordinator.admission;
 
 import io.rangeview.flow.ServiceLimits;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one shard's unfinished reads, its writes, or its writes to one node, to what can finish well within the request
@@ -12,9 +11,7 @@ import org.jspecify.annotations.Nullable;
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
- * <p>Unfinished reads also count against the limit of writes. So when reads start to queue, writes give way before any read does.
- *
- * <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
+ *  <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
  */
 public final class ConcurrencyLimiter {
     private static final long WINDOW_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
@@ -25,12 +22,12 @@ public final class ConcurrencyLimiter {
 
     private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
     private static final double THROTTLING_FACTOR = 0.9;
-    private static final int RESERVED_SHARE_DIVISOR = 16;
+    private static final double NEAR_LIMIT_FACTOR = 0.9;
+
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
     private static final double GROWTH_PER_WINDOW = 1.125;
     private static final double PEAK_RATE_DECAY_PER_WINDOW = 0.95;
 
-    private final @Nullable ConcurrencyLimiter readLimiter;
     private final long targetLatencyNanos;
     private final int minLimit;
     private final int minThrottledLimit;
@@ -43,9 +40,7 @@ public final class ConcurrencyLimiter {
     private long minLatencyNanos = Long.MAX_VALUE;
     private double peakSuccessesPerNano;
 
-    private ConcurrencyLimiter(
-            int shardCount, long nowNanos, long targetLatencyNanos, @Nullable ConcurrencyLimiter readLimiter) {
-        this.readLimiter = readLimiter;
+    private ConcurrencyLimiter(int shardCount, long nowNanos, long targetLatencyNanos) {
         this.targetLatencyNanos = targetLatencyNanos;
         this.minLimit = Math.ceilDiv(MIN_LIMIT_PER_NODE, shardCount);
         this.minThrottledLimit = Math.ceilDiv(MIN_THROTTLED_LIMIT_PER_NODE, shardCount);
@@ -54,15 +49,13 @@ public final class ConcurrencyLimiter {
         this.windowStartNanos = nowNanos;
     }
 
-    /** Reads may queue for longer than writes, so that shedding writes has time to shorten their queue. */
+    /** Reads may take longer than writes, because some wait for proofs. The replicas bound their queues. */
     public static ConcurrencyLimiter createForReads(int shardCount, long nowNanos) {
-        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.VIEW_LAG_NANOS, null);
+        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.VIEW_LAG_NANOS);
     }
 
-    /** Creates a limiter against which the permits of {@code readLimiter}, if there is one, count too. */
-    public static ConcurrencyLimiter createForWrites(
-            int shardCount, long nowNanos, @Nullable ConcurrencyLimiter readLimiter) {
-        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.MAX_QUEUE_DELAY_NANOS, readLimiter);
+    public static ConcurrencyLimiter createForWrites(int shardCount, long nowNanos) {
+        return new ConcurrencyLimiter(shardCount, nowNanos, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
     }
 
     /** Returns the permits that a request takes: one, and more if it carries a large write. */
@@ -78,7 +71,7 @@ public final class ConcurrencyLimiter {
     /** Always succeeds unless {@code isRefusable}. */
     public boolean tryAcquirePermits(int count, boolean isRefusable) {
         int earlierCount = permitCount.getAndAdd(count);
-        if (earlierCount < getAvailableLimit() || !isRefusable) {
+        if (earlierCount < limit || !isRefusable) {
             return true;
         }
         releasePermits(count);
@@ -95,7 +88,16 @@ public final class ConcurrencyLimiter {
     }
 
     public boolean isAtLimit() {
-        return permitCount.get() >= getAvailableLimit();
+        return permitCount.get() >= limit;
+    }
+
+    /** As {@link #isAtLimit}, but also true while the permits of the last answers await the next requests. */
+    public boolean isNearLimit() {
+        return permitCount.get() >= limit * NEAR_LIMIT_FACTOR;
+    }
+
+    public int getPermitCount() {
+        return permitCount.get();
     }
 
     /** Lowers the limit to a little below the permits in use, even below the usual minimum. It grows back window by window. */
@@ -117,12 +119,8 @@ public final class ConcurrencyLimiter {
         }
     }
 
-    public int getAvailableLimit() {
-        return readLimiter == null
-                ? limit
-                : Math.max(
-                        Math.max(minThrottledLimit, limit / RESERVED_SHARE_DIVISOR),
-                        limit - readLimiter.permitCount.get());
+    public int getLimit() {
+        return limit;
     }
 
     private void finishWindow(long nowNanos) {

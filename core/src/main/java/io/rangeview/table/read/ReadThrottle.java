@@ -1,8 +1,9 @@
 package io.rangeview.table.read;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.flow.CostScheduler;
+import io.rangeview.flow.ReadBacklog;
 import io.rangeview.flow.ServiceLimits;
-import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.ReadRequest;
@@ -15,92 +16,107 @@ import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Bounds the bytes of one shard's read results that workers have built and the event loop has not passed on.
+ * Admits one shard's reads to the workers, by their cost and by the bytes of their results.
  *
- * <p>The size of a result is unknown before the read, so the number of running reads follows the size of recent
- * results. When large results follow small ones, a worker that finds the limit reached returns its read to the queue. So that
- * many workers do not each build one meanwhile, a large result is reserved before its values are loaded. A read whose result
+ * <p>The cost of a read is unknown before it runs, so a read of one partition starts as a short read. Once its {@link ReadMeter} has passed the budget,
+ * it is a scan. It continues on the same snapshot if a scan could start now. Otherwise it ends, and waits among the scans without a snapshot. While
+ * the shard serves short reads, one scan runs at a time, so that a short read waits for no scan however many there are. The {@link CostScheduler}
+ * limits both kinds while they delay writes.
+ *
+ * <p>The number of running reads follows the size of recent results. When large results follow small ones, a worker that finds the limit reached returns
+ * its read to the queue. So that many workers do not each build one meanwhile, a large result is reserved before its values are loaded. A read whose result
  * does not fit beside the node's other large work waits outside the queue, so that it delays no small read.
- *
- * <p>Scans have a queue of their own. While the shard serves other reads, one scan runs at a time, so that a point read waits for
- * no scan however many there are.
  */
 public final class ReadThrottle {
-    private static final int INITIAL_RUNNING_READS = 4;
-    private static final int MAX_RUNNING_READS = 256;
-    private static final int GUARANTEED_WAITING_READS = 8;
-
     /** A read of more rows by their keys waits among the scans. */
     private static final int MAX_POINT_READ_SUBRANGES = 128;
+    /** Enough to keep an SSD busy. */
+    private static final int MIN_RUNNING_READS = 16;
 
-    /** A value is copied from the store into a growing buffer, and from there into the result. */
-    private static final int PEAK_BYTES_PER_RESULT_BYTE = 4;
-
+    private static final int MIN_RUNNING_SCANS_BESIDE_WRITES = 2;
+    /** More unfinished short reads than this keep the workers busy. */
+    private static final int BACKLOG_READ_COUNT = 64;
     /** Every worker may build a result of this size. */
     private static final int UNRESERVED_RESULT_BYTES = 2 * RowReader.MAX_RESULT_BYTES;
 
-    private static final long OVERDRAFT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** The coordinator would repeat a later read on another replica, which doubles its cost. */
+    private static final long MAX_WAIT_NANOS = ServiceLimits.ATTEMPT_TIMEOUT_NANOS / 2;
+    /** For a read of several partitions, whose attempts are longer, and whose refusal fails a page of many such reads. */
+    private static final long MAX_SCAN_WAIT_NANOS = ServiceLimits.VIEW_LAG_NANOS;
 
-    private static final int ESTIMATE_DECAY_DIVISOR = 16;
+    private static final long OVERDRAFT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_SPARE_BUFFER_COUNT = 4;
     private static final int MAX_SPARE_BUFFER_BYTES = 384 << 10;
+    private static final long NO_HASH = 0;
 
     private final ShardRuntime runtime;
-    private final PendingTasks pendingTasks;
     private final MemoryAccounts nodeMemory;
-    private final ReadQueue partitionQueue;
+    private final CostScheduler scheduler;
+    private final ReadQueue shortQueue;
     private final ReadQueue scanQueue;
-
+    private final LongReads longReads = new LongReads();
     /** Workers reuse these, because clearing and growing a new buffer costs more than copying the rows into it. */
     private final Queue<ByteWriter> spareBuffers = new ArrayBlockingQueue<>(MAX_SPARE_BUFFER_COUNT);
 
-    private long lastPartitionReadNanos;
+    private long lastShortReadNanos;
+    private volatile ReadBacklog backlog = ReadBacklog.NONE;
 
-    private record WaitingRead(Read read, Runnable starter) {}
-
-    /** Ends a task whose result does not fit beside those of other reads. */
-    private static final class MemoryExhaustedException extends RuntimeException {
+    /** Ends a task that must run again: its result does not fit beside those of other reads, or it must wait among the scans. */
+    private static final class DeferredReadException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        MemoryExhaustedException() {
+        DeferredReadException() {
             super(null, null, false, false);
         }
     }
 
     /** One read. It takes one task, which calls {@link #readRows} or {@link #countResult} at most once, and may be started again. */
-    public final class Read implements WorkerPool {
-        private final ReadQueue queue;
+    public final class Read implements WorkerPool, ReadMeter.Listener {
+        private final long requestHash;
+        private final long maxWaitNanos;
+        private final boolean continuesSnapshot;
         private final long deadlineNanos;
         private final Consumer<Reply> refusalCallback;
         private final long arrivalNanos = runtime.getNowNanos();
+        private ReadQueue queue;
+        private ReadMeter meter = new ReadMeter(this);
         private int resultBytes;
         private long reservedBytes;
-
         /** The reservation that {@link MemoryAccounts#allowsOverdraft} has refused to the last task, or 0. */
         private long refusedBytes;
 
-        private Read(ReadQueue queue, long deadlineNanos, Consumer<Reply> refusalCallback) {
+        private int scanJoinLimit;
+        private boolean hasJoinedScans;
+
+        private Read(
+                ReadQueue queue,
+                long requestHash,
+                boolean isScan,
+                boolean continuesSnapshot,
+                long deadlineNanos,
+                Consumer<Reply> refusalCallback) {
             this.queue = queue;
+            this.requestHash = requestHash;
+            this.maxWaitNanos = isScan ? MAX_SCAN_WAIT_NANOS : MAX_WAIT_NANOS;
+            this.continuesSnapshot = continuesSnapshot;
             this.deadlineNanos = deadlineNanos;
             this.refusalCallback = refusalCallback;
         }
 
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-            queue.waitingReads.addLast(new WaitingRead(this, () -> startTask(task, callback)));
-            queue.startWaitingReads();
+            queue.addRead(new Task<>(task, callback));
+            updateBacklog();
         }
 
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
@@ -119,9 +135,9 @@ public final class ReadThrottle {
 
         /** Reads and discards the first rows of {@code request}, and returns whether no keys remain. */
         public boolean probeRows(StoreReader snapshot, ReadRequest request) {
-            ReadResult result =
-                    RowReader.readRows(snapshot, request, List.of(), new ByteWriter(), null, this::reserveResultBytes);
-            return result.remainingKeys() == null;
+            return RowReader.readRows(snapshot, request, List.of(), new ByteWriter(), null, meter)
+                            .remainingKeys()
+                    == null;
         }
 
         private ReadResult readRows(
@@ -133,7 +149,7 @@ public final class ReadThrottle {
                     warnings,
                     buffer,
                     prefersWholePartitions ? new PartitionBoundary() : null,
-                    this::reserveResultBytes);
+                    meter);
             if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
                 spareBuffers.offer(buffer);
             }
@@ -143,161 +159,186 @@ public final class ReadThrottle {
         /** Counts {@code result} until the task's callback runs, and returns it. */
         public ReadResult countResult(ReadResult result) {
             resultBytes = result.rows().length;
-            queue.memory.addBytes(resultBytes);
+            meter.countResultBytes(resultBytes);
+            queue.getMemory().addBytes(resultBytes);
             return result;
         }
 
+        @Override
+        public void handleLongRead() {
+            if (queue.equals(shortQueue)) {
+                hasJoinedScans = scanQueue.tryAddRunningRead(scanJoinLimit);
+                if (!hasJoinedScans) {
+                    throw new DeferredReadException();
+                }
+            }
+        }
+
         /** Lets the result grow to {@code byteCount}. It may exceed the limit while no other read of its queue has a reservation. */
+        @Override
         public void reserveResultBytes(long byteCount) {
-            long addedBytes = PEAK_BYTES_PER_RESULT_BYTE * byteCount - reservedBytes;
+            long addedBytes = ReadQueue.PEAK_BYTES_PER_RESULT_BYTE * byteCount - reservedBytes;
             if (byteCount <= UNRESERVED_RESULT_BYTES || addedBytes <= 0) {
                 return;
             }
-            boolean hasRoom = queue.reservedBytes.addAndGet(addedBytes)
-                    <= Math.max(queue.memory.getLimitBytes(), reservedBytes + addedBytes);
-            if (!hasRoom || !nodeMemory.tryReserveWithOverdraft(queue.memory, addedBytes, reservedBytes)) {
+            boolean hasRoom = queue.getReservedBytes().addAndGet(addedBytes)
+                    <= Math.max(queue.getMemory().getLimitBytes(), reservedBytes + addedBytes);
+            if (!hasRoom || !nodeMemory.tryReserveWithOverdraft(queue.getMemory(), addedBytes, reservedBytes)) {
                 refusedBytes = hasRoom ? reservedBytes + addedBytes : 0;
-                queue.reservedBytes.addAndGet(-addedBytes);
+                queue.getReservedBytes().addAndGet(-addedBytes);
                 releaseReservation();
-                throw new MemoryExhaustedException();
+                throw new DeferredReadException();
             }
             reservedBytes += addedBytes;
         }
 
         private void releaseReservation() {
             if (reservedBytes != 0) {
-                queue.memory.releaseBytes(reservedBytes);
-                queue.reservedBytes.addAndGet(-reservedBytes);
+                queue.getMemory().releaseBytes(reservedBytes);
+                queue.getReservedBytes().addAndGet(-reservedBytes);
                 reservedBytes = 0;
             }
         }
 
-        /** Returns the delivery of the task's result or refusal, or none if the task must wait for memory. */
-        private <T> Optional<Runnable> runTask(Supplier<T> task, Consumer<T> callback) {
-            try {
-                T result = task.get();
-                return Optional.of(() -> callback.accept(result));
-            } catch (RequestException refusal) {
-                return Optional.of(() -> refusalCallback.accept(new Reply.Failure(refusal)));
-            } catch (MemoryExhaustedException _) {
-                return Optional.empty();
-            }
-        }
-
-        private <T> void startTask(Supplier<T> task, Consumer<T> callback) {
-            queue.runningReadCount++;
-            refusedBytes = 0;
-            queue.workers.<Optional<Runnable>>submit(
-                    () -> queue.hasRoomForResult() ? runTask(task, callback) : Optional.empty(), result -> {
-                        queue.runningReadCount--;
-                        releaseReservation();
-                        if (result.isPresent()) {
-                            queue.recordDelivery(resultBytes);
-                            result.get().run();
-                        } else if (refusedBytes > 0) {
-                            awaitOverdraft(new WaitingRead(this, () -> startTask(task, callback)));
-                        } else {
-                            // Otherwise the read would start again at once.
-                            queue.estimatedResultBytes = Math.max(
-                                    queue.estimatedResultBytes,
-                                    queue.memory.getLimitBytes() / PEAK_BYTES_PER_RESULT_BYTE);
-                            queue.waitingReads.addFirst(new WaitingRead(this, () -> startTask(task, callback)));
-                        }
-                        queue.startWaitingReads();
-                    });
-        }
-
-        /** Polls, because other threads release the memory. The queue refuses a read that returns to it after its deadline. */
-        private void awaitOverdraft(WaitingRead waitingRead) {
-            runtime.loop().schedule(OVERDRAFT_POLL_NANOS, () -> {
-                if (runtime.getNowNanos() - deadlineNanos >= 0 || nodeMemory.allowsOverdraft(refusedBytes, 0)) {
-                    queue.waitingReads.addFirst(waitingRead);
-                    queue.startWaitingReads();
-                } else {
-                    awaitOverdraft(waitingRead);
-                }
-            });
-        }
-    }
-
-    /** The reads of one kind. */
-    private final class ReadQueue {
-        private final WorkerPool workers;
-        private final MemoryAccount memory;
-        private final long maxWaitNanos;
-        private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
-
-        /** The part of {@link #memory} for large results that are being built. The rest is undelivered results. */
-        private final AtomicLong reservedBytes = new AtomicLong();
-
-        private long estimatedResultBytes;
-        private int runningReadCount;
-
-        ReadQueue(Urgency urgency, MemoryAccount memory, long maxWaitNanos) {
-            this.workers = pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(urgency));
-            this.memory = memory;
-            this.maxWaitNanos = maxWaitNanos;
-            this.estimatedResultBytes = memory.getMaxBytes() / PEAK_BYTES_PER_RESULT_BYTE / INITIAL_RUNNING_READS;
-        }
-
-        boolean hasRoomForResult() {
-            return memory.hasRoomFor(1 - reservedBytes.get());
-        }
-
-        void recordDelivery(int resultBytes) {
-            memory.releaseBytes(resultBytes);
-            estimatedResultBytes =
-                    Math.max(resultBytes, estimatedResultBytes - estimatedResultBytes / ESTIMATE_DECAY_DIVISOR);
-        }
-
-        void startWaitingReads() {
+        /** Charges the run that has ended to the kind that it has proved to be. */
+        private void chargeRun(long estimatedCost, long startNanos) {
             long nowNanos = runtime.getNowNanos();
-            long maxRunningCount = computeMaxRunningCount(nowNanos);
-            while (!waitingReads.isEmpty()) {
-                Read read = waitingReads.getFirst().read();
-                boolean hasRoom = runningReadCount < maxRunningCount;
-                boolean hasWaitedTooLong = !hasRoom
-                        && waitingReads.size() > GUARANTEED_WAITING_READS
-                        && nowNanos - read.arrivalNanos > maxWaitNanos;
-                if (hasWaitedTooLong || nowNanos - read.deadlineNanos >= 0) {
-                    String cause = hasRoom
-                            ? "its replica could not start the read within request_timeout"
-                            : "its replica has " + waitingReads.size() + " waiting reads";
-                    waitingReads.removeFirst();
-                    read.refusalCallback.accept(new Reply.Retry(
-                            new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE));
-                } else if (hasRoom) {
-                    waitingReads.removeFirst().starter().run();
-                } else {
-                    return;
-                }
+            queue.removeRunningRead(estimatedCost);
+            if (hasJoinedScans) {
+                scanQueue.removeRunningRead(0);
+            }
+            (meter.isLongRead() ? scanQueue : queue).recordRun(meter.computeCost(), nowNanos - startNanos);
+            if (requestHash != NO_HASH) {
+                longReads.recordRead(requestHash, meter.isLongRead());
+                lastShortReadNanos = meter.isLongRead() ? lastShortReadNanos : nowNanos;
             }
         }
 
-        private long computeMaxRunningCount(long nowNanos) {
-            if (equals(scanQueue) && nowNanos - lastPartitionReadNanos < ServiceLimits.VIEW_LAG_NANOS) {
-                return 1;
+        /** The read's task, in its queue. */
+        private final class Task<T> implements ReadQueue.Entry {
+            private final Supplier<T> task;
+            private final Consumer<T> callback;
+
+            Task(Supplier<T> task, Consumer<T> callback) {
+                this.task = task;
+                this.callback = callback;
             }
-            return Math.clamp(
-                    memory.getLimitBytes() / (PEAK_BYTES_PER_RESULT_BYTE * estimatedResultBytes + 1),
-                    1,
-                    MAX_RUNNING_READS);
+
+            @Override
+            public long getArrivalNanos() {
+                return arrivalNanos;
+            }
+
+            @Override
+            public long getDeadlineNanos() {
+                return deadlineNanos;
+            }
+
+            @Override
+            public long getMaxWaitNanos() {
+                return maxWaitNanos;
+            }
+
+            @Override
+            public boolean continuesSnapshot() {
+                return continuesSnapshot;
+            }
+
+            @Override
+            public void refuseRead(String cause) {
+                refusalCallback.accept(new Reply.Retry(
+                        new RequestException(RequestException.Kind.OVERLOADED, cause), ShardRuntime.NO_NODE));
+            }
+
+            @Override
+            public void startRun(long estimatedCost) {
+                long startNanos = runtime.getNowNanos();
+                meter = new ReadMeter(Read.this);
+                resultBytes = 0;
+                refusedBytes = 0;
+                hasJoinedScans = false;
+                scanJoinLimit = scanQueue.computeJoinLimit();
+                queue.getWorkers().submit(this::runTask, delivery -> finishRun(delivery, estimatedCost, startNanos));
+            }
+
+            /** Returns the delivery of the task's result or refusal, or none if the task must run again. */
+            private Optional<Runnable> runTask() {
+                if (!queue.hasRoomForResult()) {
+                    return Optional.empty();
+                }
+                try {
+                    T result = task.get();
+                    return Optional.of(() -> callback.accept(result));
+                } catch (RequestException refusal) {
+                    return Optional.of(() -> refusalCallback.accept(new Reply.Failure(refusal)));
+                } catch (DeferredReadException _) {
+                    return Optional.empty();
+                }
+            }
+
+            private void finishRun(Optional<Runnable> delivery, long estimatedCost, long startNanos) {
+                chargeRun(estimatedCost, startNanos);
+                releaseReservation();
+                ReadQueue lastQueue = queue;
+                boolean hasBecomeScan = meter.isLongRead() && lastQueue.equals(shortQueue);
+                queue = hasBecomeScan ? scanQueue : lastQueue;
+                if (delivery.isPresent()) {
+                    lastQueue.recordDelivery(resultBytes);
+                    delivery.get().run();
+                } else {
+                    lastQueue.getMemory().releaseBytes(resultBytes);
+                    deferTask(hasBecomeScan);
+                }
+                shortQueue.startWaitingReads();
+                scanQueue.startWaitingReads();
+                updateBacklog();
+            }
+
+            private void deferTask(boolean hasBecomeScan) {
+                if (refusedBytes > 0) {
+                    awaitOverdraft();
+                } else if (hasBecomeScan) {
+                    queue.addRead(this);
+                } else {
+                    // Otherwise the read would start again at once.
+                    queue.expectLargestResults();
+                    queue.repeatRead(this);
+                }
+            }
+
+            /** Polls, because other threads release the memory. The queue refuses a read that returns to it after its deadline. */
+            private void awaitOverdraft() {
+                runtime.loop().schedule(OVERDRAFT_POLL_NANOS, () -> {
+                    if (runtime.getNowNanos() - deadlineNanos >= 0 || nodeMemory.allowsOverdraft(refusedBytes, 0)) {
+                        queue.repeatRead(this);
+                    } else {
+                        awaitOverdraft();
+                    }
+                });
+            }
         }
     }
 
-    public ReadThrottle(ShardRuntime runtime, PendingTasks pendingTasks, MemoryAccounts memory) {
-        this.pendingTasks = pendingTasks;
+    public ReadThrottle(
+            ShardRuntime runtime, PendingTasks pendingTasks, MemoryAccounts memory, CostScheduler scheduler) {
         this.runtime = runtime;
         this.nodeMemory = memory;
-        this.partitionQueue = new ReadQueue(
-                Urgency.NORMAL,
+        this.scheduler = scheduler;
+        this.shortQueue = new ReadQueue(
+                runtime,
+                scheduler,
+                CostScheduler.ReadKind.SHORT,
+                pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.NORMAL)),
                 memory.getAccount(MemoryUse.PARTITION_READS, runtime.shardIndex()),
-                ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+                countByCost -> Math.max(countByCost, MIN_RUNNING_READS));
         this.scanQueue = new ReadQueue(
-                Urgency.LOW,
+                runtime,
+                scheduler,
+                CostScheduler.ReadKind.SCAN,
+                pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.LOW)),
                 memory.getAccount(MemoryUse.SCAN_READS, runtime.shardIndex()),
-                ServiceLimits.VIEW_LAG_NANOS);
-        this.lastPartitionReadNanos = runtime.getNowNanos() - ServiceLimits.VIEW_LAG_NANOS;
+                this::limitRunningScans);
+        this.lastShortReadNanos = runtime.getNowNanos() - ServiceLimits.VIEW_LAG_NANOS;
     }
 
     /**
@@ -305,16 +346,45 @@ public final class ReadThrottle {
      * a {@link RequestException} that the task throws.
      */
     public Read createRead(ReadRequest request, long deadlineNanos, Consumer<Reply> refusalCallback) {
+        boolean continuesSnapshot = !request.snapshotIds().isEmpty();
         if (request.isScan()
                 && (request.subranges().isEmpty() || request.subranges().size() > MAX_POINT_READ_SUBRANGES)) {
-            return new Read(scanQueue, deadlineNanos, refusalCallback);
+            return new Read(scanQueue, NO_HASH, true, continuesSnapshot, deadlineNanos, refusalCallback);
         }
-        lastPartitionReadNanos = runtime.getNowNanos();
-        return new Read(partitionQueue, deadlineNanos, refusalCallback);
+        long hash = LongReads.hashRequest(request);
+        return new Read(
+                longReads.containsRead(hash) ? scanQueue : shortQueue,
+                hash,
+                request.isScan(),
+                continuesSnapshot,
+                deadlineNanos,
+                refusalCallback);
     }
 
     /** As {@link #createRead}, for a read that queues with the scans. */
     public Read createScanRead(long deadlineNanos, Consumer<Reply> refusalCallback) {
-        return new Read(scanQueue, deadlineNanos, refusalCallback);
+        return new Read(scanQueue, NO_HASH, true, false, deadlineNanos, refusalCallback);
+    }
+
+    /** Any thread may call this. */
+    public ReadBacklog getBacklog() {
+        return backlog;
+    }
+
+    private void updateBacklog() {
+        ReadBacklog newBacklog = ReadBacklog.NONE;
+        if (shortQueue.countUnfinishedReads() > BACKLOG_READ_COUNT) {
+            newBacklog = scheduler.isOverloaded() ? ReadBacklog.OVERLOAD : ReadBacklog.BUSY;
+        }
+        if (backlog != newBacklog) {
+            backlog = newBacklog;
+        }
+    }
+
+    private int limitRunningScans(int countByCost) {
+        if (runtime.getNowNanos() - lastShortReadNanos < ServiceLimits.VIEW_LAG_NANOS) {
+            return 1;
+        }
+        return Math.max(countByCost, scheduler.hasRecentWrites() ? MIN_RUNNING_SCANS_BESIDE_WRITES : MIN_RUNNING_READS);
     }
 }

@@ -21,12 +21,11 @@ import io.rangeview.table.row.VisibleRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the selected values of stored records into native protocol rows. It decodes a whole row only for timestamps,
- * TTLs, static cells and rows with expired values. It writes null for a base reference, and counts the referenced bytes.
+ * TTLs, static cells and live rows with expired values. It writes null for a base reference, and counts the referenced bytes.
  */
 public final class RowProjector {
     private static final int NULL_LENGTH = -1;
@@ -34,7 +33,7 @@ public final class RowProjector {
 
     private final StoreReader store;
     private final ReadRequest request;
-    private final LongConsumer memoryReserver;
+    private final ReadMeter meter;
     private final int[] columnIds;
     private final int[] payloadOffsets;
     private final int[] cellHeaders;
@@ -46,9 +45,8 @@ public final class RowProjector {
     private long referencedBytes;
     private boolean hasSkippedValue;
 
-    /** @param memoryReserver takes the size to which the result is about to grow by a large value, or throws */
-    RowProjector(StoreReader store, ReadRequest request, LongConsumer memoryReserver) {
-        this.memoryReserver = memoryReserver;
+    RowProjector(StoreReader store, ReadRequest request, ReadMeter meter) {
+        this.meter = meter;
         this.store = store;
         this.request = request;
         this.columnIds = new int[request.selectors().size()];
@@ -84,11 +82,15 @@ public final class RowProjector {
                     && !hasLiveRow(iterator.getKey())
                     && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
-        if (includesHiddenRows) {
-            var _ = CellSection.skipExpiry(header, reader);
-        } else if (!selectsOnlyOwnValues
-                || CellSection.skipExpiry(header, reader) <= request.nowSeconds() + request.uncertaintySeconds()) {
-            return appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
+        int expiryOffset = reader.getPosition();
+        long firstHiddenSeconds = CellSection.skipExpiry(header, reader);
+        if (!includesHiddenRows
+                && (!selectsOnlyOwnValues
+                        || firstHiddenSeconds <= request.nowSeconds() + request.uncertaintySeconds())) {
+            return !isProvenExpired(
+                            header,
+                            new ByteReader(reader.getArray(), expiryOffset, reader.getPosition() - expiryOffset))
+                    && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
         if (columnIds.length > 0) {
             locateCells(reader, CellSection.getCellCount(header));
@@ -122,6 +124,11 @@ public final class RowProjector {
         }
     }
 
+    /** Returns whether the whole row has expired, and no renewal can be missing. {@code reader} follows the record's {@code header}. */
+    private boolean isProvenExpired(int header, ByteReader reader) {
+        return CellSection.isRowExpired(header, reader, Math.min(request.nowSeconds(), request.provenSeconds()));
+    }
+
     private void locateCells(ByteReader reader, int cellCount) {
         Arrays.fill(payloadOffsets, ABSENT);
         for (int index = 0; index < cellCount; index++) {
@@ -147,7 +154,8 @@ public final class RowProjector {
             referencedBytes += cell.getValueLength();
             output.writeInt(NULL_LENGTH);
         } else if (!skipOversizedValue(cell, output.getLength())) {
-            memoryReserver.accept((long) output.getLength() + cell.getValueLength());
+            meter.reserveResultBytes((long) output.getLength() + cell.getValueLength());
+            meter.countLoad();
             lastCellKeys = LargeCellKeys.reuseOrCreate(lastCellKeys, iterator.getKey());
             appendValue(LargeCells.loadValue(store, lastCellKeys, cell), output);
         }
@@ -175,7 +183,11 @@ public final class RowProjector {
             if (cell != null && cell.isBaseReference()) {
                 referencedBytes += cell.getValueLength();
             } else if (cell == null || !skipOversizedValue(cell, output.getLength() + byteCount)) {
-                memoryReserver.accept(output.getLength() + byteCount + estimateValueBytes(selector, selectedRow, cell));
+                meter.reserveResultBytes(
+                        output.getLength() + byteCount + estimateValueBytes(selector, selectedRow, cell));
+                if (cell != null && cell.isLarge()) {
+                    meter.countLoad();
+                }
                 value = evaluateSelector(selector, selectedRow);
             }
             values.add(value);
@@ -229,6 +241,7 @@ public final class RowProjector {
         byte[] key = RowKeys.getStaticRowKey(rowKey);
         if (staticRow == null || !Arrays.equals(key, staticRowKey)) {
             staticRowKey = key;
+            meter.countLoad();
             byte[] record = store.get(Family.ROWS, key);
             if (record != null) {
                 checkExpiryIsProven(record);
@@ -243,6 +256,12 @@ public final class RowProjector {
         KeyRange keys = RowKeys.getClusteredRowKeys(staticKey);
         try (StoreIterator rows = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
             while (rows.next()) {
+                meter.countRecord();
+                ByteReader reader = rows.borrowValue();
+                int header = reader.readVarInt();
+                if (header == 0 || isProvenExpired(header, reader)) {
+                    continue;
+                }
                 checkExpiryIsProven(rows.getValue());
                 if (decodeRow(rows.getKey(), rows.getValue()).isLive()) {
                     return true;

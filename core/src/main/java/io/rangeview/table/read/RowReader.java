@@ -10,7 +10,6 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.OmittedRowException;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link ReadRequest} from a snapshot of a base or view store. It blocks on the disk. */
@@ -26,7 +25,7 @@ public final class RowReader {
      * @throws DriftException if a selected large cell is damaged
      */
     public static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
-        return readRows(snapshot, request, warnings, new ByteWriter(), null, _ -> {});
+        return readRows(snapshot, request, warnings, new ByteWriter(), null, new ReadMeter(ReadMeter.Listener.NONE));
     }
 
     /** Builds the rows in {@code output}, whose content it replaces. Only a result above {@link #MAX_RESULT_BYTES} may share its array. */
@@ -36,8 +35,8 @@ public final class RowReader {
             List<String> warnings,
             ByteWriter output,
             @Nullable PartitionBoundary boundary,
-            LongConsumer memoryReserver) {
-        ReadResult result = scanRows(snapshot, request, warnings, output, false, boundary, memoryReserver);
+            ReadMeter meter) {
+        ReadResult result = scanRows(snapshot, request, warnings, output, false, boundary, meter);
         return boundary != null && request.requiresRetention(result)
                 ? boundary.truncateResult(request, result)
                 : result;
@@ -63,10 +62,10 @@ public final class RowReader {
             ByteWriter output,
             boolean returnsRecords,
             @Nullable PartitionBoundary boundary,
-            LongConsumer memoryReserver) {
+            ReadMeter meter) {
         output.truncate(0);
         KeyRange keys = request.keys();
-        RowProjector projector = new RowProjector(snapshot, request, memoryReserver);
+        RowProjector projector = new RowProjector(snapshot, request, meter);
         int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
         int rowCount = 0;
         int examinedCount = 0;
@@ -74,6 +73,7 @@ public final class RowReader {
                 ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
                 : new SubrangeIterator(snapshot, request)) {
             while (iterator.next()) {
+                meter.countRecord();
                 int rowOffset = output.getLength();
                 if (boundary != null) {
                     boundary.addRecord(iterator.getKey(), rowCount, rowOffset);
@@ -96,7 +96,7 @@ public final class RowReader {
                         ReferencingRow.appendRecord(
                                 iterator.getKey(), iterator.getValue(), request.nowSeconds(), output);
                     } else if (projector.getReferencedBytes() != 0) {
-                        return scanRows(snapshot, request, warnings, output, true, null, memoryReserver);
+                        return scanRows(snapshot, request, warnings, output, true, null, meter);
                     } else if (request.bucketCount() > 1) {
                         byte[] key = iterator.getKey();
                         output.writeInt(key.length).writeRaw(key);

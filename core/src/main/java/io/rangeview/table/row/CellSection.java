@@ -132,6 +132,16 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return firstHiddenSeconds;
     }
 
+    /** Returns whether the whole row has expired at {@code seconds}, without decoding it. {@code reader} follows the header, and is advanced. */
+    public static boolean isRowExpired(int header, ByteReader reader, long seconds) {
+        if ((header & EXPIRY_FLAG) == 0) {
+            return false;
+        }
+        reader.readVarLong();
+        reader.readVarInt();
+        return RowExpiry.isDue(reader.readVarLong(), seconds);
+    }
+
     public static int getPayloadLength(int cellHeader) {
         return cellHeader >>> 1;
     }

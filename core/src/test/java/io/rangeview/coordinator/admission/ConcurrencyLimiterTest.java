@@ -9,14 +9,13 @@ import org.junit.jupiter.api.Test;
 final class ConcurrencyLimiterTest {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final ConcurrencyLimiter readLimiter = ConcurrencyLimiter.createForReads(1, 0);
-    private final ConcurrencyLimiter limiter = ConcurrencyLimiter.createForWrites(1, 0, readLimiter);
+    private final ConcurrencyLimiter limiter = ConcurrencyLimiter.createForWrites(1, 0);
 
     @Test
     void doesNotCountTheTransitBetweenSitesAsQueueing() {
         long latencyNanos = ServiceLimits.MAX_QUEUE_DELAY_NANOS + 50_000_000;
         for (long transitNanos : new long[] {0, 90_000_000}) {
-            ConcurrencyLimiter siteLimiter = ConcurrencyLimiter.createForWrites(1, 0, null);
+            ConcurrencyLimiter siteLimiter = ConcurrencyLimiter.createForWrites(1, 0);
             siteLimiter.setTransitNanos(transitNanos);
             assertThat(siteLimiter.tryAcquirePermits(1024)).isTrue();
 
@@ -43,14 +42,6 @@ final class ConcurrencyLimiterTest {
     void keepsTheMinimumWhenOnlyLatencyIsHigh() {
         limiter.recordLatency(1, 0, 4 * WINDOW_NANOS);
         assertThat(measureLimit()).isEqualTo(512);
-    }
-
-    @Test
-    void givesWayToReadsExceptForAReserve() {
-        readLimiter.tryAcquirePermits(1000);
-        assertThat(measureLimit()).isEqualTo(3096);
-        readLimiter.tryAcquirePermits(3096);
-        assertThat(measureLimit()).isEqualTo(256);
     }
 
     private int measureLimit() {

@@ -74,6 +74,21 @@ final class OverloadTest {
     }
 
     @Test
+    void acceptsWritesWhileReadsAreAtTheCoordinatorsLimit() {
+        cluster.createView(DRIVER_VIEW);
+        Machine machine = cluster.getMachine(0);
+        var reads = IntStream.range(0, 5_000)
+                .mapToObj(_ -> cluster.startRead(machine, DRIVER_VIEW, 0, false))
+                .toList();
+        CompletableFuture<?>[] writes = IntStream.range(0, 1_000)
+                .mapToObj(id -> cluster.startWrite(machine, id, List.of(createUpsert(0, 1, 10))))
+                .toArray(CompletableFuture<?>[]::new);
+
+        cluster.waitFor(CompletableFuture.allOf(writes));
+        assertThat(reads.getLast()).isCompletedExceptionally();
+    }
+
+    @Test
     void oneSlowNodeCausesNoRefusalAndDelaysOtherLeadersLittle() {
         cluster.createView(DRIVER_VIEW);
         cluster.getMachine(2).getDisk().setLatencyNanos(Duration.ofMillis(400).toNanos());

@@ -4,6 +4,7 @@ import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.rangeview.flow.CostScheduler;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.ReadRequest;
@@ -50,7 +51,10 @@ final class LargeCollectionReadTest {
         Simulator simulator = new Simulator(1);
         ShardRuntime runtime = createRuntime(simulator);
         ReadThrottle throttle = new ReadThrottle(
-                runtime, new PendingTasks(), new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1));
+                runtime,
+                new PendingTasks(),
+                new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1),
+                new CostScheduler(runtime.clock()));
         ReadRequest request = createRequest(kind);
         List<String> events = new ArrayList<>();
 
@@ -76,7 +80,8 @@ final class LargeCollectionReadTest {
         Simulator simulator = new Simulator(1);
         ShardRuntime runtime = createRuntime(simulator);
         MemoryAccounts memory = new MemoryAccounts(MemoryAccounts.computeShardBytes(12 << 20), 1);
-        ReadThrottle throttle = new ReadThrottle(runtime, new PendingTasks(), memory);
+        ReadThrottle throttle =
+                new ReadThrottle(runtime, new PendingTasks(), memory, new CostScheduler(runtime.clock()));
         ReadRequest request = createRequest(Selector.Kind.VALUE, Selector.Kind.WRITE_TIME);
         long deadlineNanos = runtime.getNowNanos() + Duration.ofSeconds(5).toNanos();
         List<String> events = new ArrayList<>();
@@ -104,7 +109,8 @@ final class LargeCollectionReadTest {
         List<String> events = new ArrayList<>();
         memory.getAccount(MemoryUse.LARGE_ENTRIES).setUsedBytes(80 << 20);
 
-        ReadThrottle.Read read = new ReadThrottle(runtime, new PendingTasks(), memory)
+        ReadThrottle.Read read = new ReadThrottle(
+                        runtime, new PendingTasks(), memory, new CostScheduler(runtime.clock()))
                 .createRead(
                         request, runtime.getNowNanos() + Duration.ofSeconds(2).toNanos(), _ -> events.add("refused"));
         read.submit(() -> read.readRows(range.range.baseStore, request, List.of()), _ -> events.add("answered"));

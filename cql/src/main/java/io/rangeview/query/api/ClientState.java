@@ -2,6 +2,7 @@ package io.rangeview.query.api;
 
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.RoleRequirement;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSuperuser whether the client logged in with the cluster's generated credentials, which allow everything
  * @param origin of the request that is being executed
  * @param address the IP address of the client, for the log
+ * @param isConnected any thread may call it. A read stops once it is false; a write never does
  */
 public record ClientState(
         @Nullable String keyspace,
@@ -23,9 +25,11 @@ public record ClientState(
         boolean isSuperuser,
         RequestOrigin origin,
         DriverTraits driverTraits,
-        String address) {
+        String address,
+        BooleanSupplier isConnected) {
+
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, DriverTraits.UNKNOWN, "-");
+        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, DriverTraits.UNKNOWN, "-", () -> true);
     }
 
     /** Returns the requirement that this client's role exists and has {@code grant}, or null unless it is a stored role. */
@@ -34,26 +38,36 @@ public record ClientState(
     }
 
     public ClientState withKeyspace(String newKeyspace) {
-        return new ClientState(newKeyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address);
+        return new ClientState(
+                newKeyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address, isConnected);
     }
 
     public ClientState withAddress(String newAddress) {
-        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, newAddress);
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, newAddress, isConnected);
     }
 
     public ClientState withRole(String newRoleName, long newRoleId) {
-        return new ClientState(keyspace, writerId, newRoleName, newRoleId, false, origin, driverTraits, address);
+        return new ClientState(
+                keyspace, writerId, newRoleName, newRoleId, false, origin, driverTraits, address, isConnected);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, driverTraits, address);
+        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, driverTraits, address, isConnected);
     }
 
     public ClientState withOrigin(RequestOrigin newOrigin) {
-        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, driverTraits, address);
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, driverTraits, address, isConnected);
+    }
+
+    public ClientState withConnection(BooleanSupplier newIsConnected) {
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address, newIsConnected);
     }
 
     public ClientState withDriverTraits(DriverTraits newTraits) {
-        return new ClientState(keyspace, writerId, roleName, roleId, isSuperuser, origin, newTraits, address);
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, newTraits, address, isConnected);
     }
 }

@@ -83,7 +83,12 @@ record PageAttempt(
         return deadlineNanos - TIMEOUT_NANOS + (rereadsKeys ? availableNanos / 2 : availableNanos);
     }
 
+    /** Call it before each read of a replica. Nobody awaits the page of a closed connection, so its deadline has passed. */
     void checkDeadline() {
+        if (!execution.client().isConnected().getAsBoolean()) {
+            throw new QueryException(
+                    QueryException.Kind.READ_TIMEOUT, "the read was stopped, because its connection is closed");
+        }
         if (execution.clock().getMonotonicNanos() - deadlineNanos > 0) {
             throw new QueryException(
                     QueryException.Kind.READ_TIMEOUT,
