@@ -8,6 +8,7 @@ import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MaintenancePacer;
+import io.rangeview.storage.MemoryLayer;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeHandler;
 import io.rangeview.storage.RangeStore;
@@ -15,7 +16,6 @@ import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobStore;
 import io.rangeview.storage.range.RoutedSnapshot;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: RocksDB holds all buffers before the previous one, and nothing of the active one.
  */
-final class BufferedStore implements Stores, AutoCloseable {
+final class BufferedStore implements MemoryLayer {
     /** Bounds the writes that the Raft log and the feeds must repeat after a crash. */
     private static final long MAX_BUFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(80);
 
@@ -68,9 +68,6 @@ final class BufferedStore implements Stores, AutoCloseable {
 
     /** A row of 500 bytes gets 16 bits of its buffer's {@link KeyFilter}. */
     private static final int BUFFER_BYTES_PER_FILTER_BYTE = 256;
-
-    /** A number of {@link #write} calls, and the bytes that they added to the buffers. */
-    record WriteVolume(long writeCount, long byteCount) {}
 
     /** How far the previous buffer has come, in ascending order. */
     private enum FlushStage {
@@ -460,7 +457,8 @@ final class BufferedStore implements Stores, AutoCloseable {
         return getDiskBytes() > intervalCache.getCapacityBytes();
     }
 
-    void setWaitsForSpace(boolean isEnabled) {
+    @Override
+    public void setWaitsForSpace(boolean isEnabled) {
         waitsForSpace = isEnabled;
     }
 
@@ -472,12 +470,19 @@ final class BufferedStore implements Stores, AutoCloseable {
         return rowCache;
     }
 
-    CacheUsage getScanCacheUsage() {
-        return intervalCache.getUsage();
+    @Override
+    public CacheUsage getCacheUsage() {
+        return rowCache.isCached(Family.ROWS) ? rowCache.getUsage() : intervalCache.getUsage();
     }
 
-    String getFlushThreadName() {
-        return flushThread.getName();
+    @Override
+    public boolean isCacheAdjustable() {
+        return rowCache.isAdjustable();
+    }
+
+    @Override
+    public void adjustCache(long spareBytes) {
+        rowCache.adjustCapacity(spareBytes);
     }
 
     Backlog getBacklog() {
@@ -490,15 +495,16 @@ final class BufferedStore implements Stores, AutoCloseable {
         return currentLayers.isPreviousDurable() ? Backlog.NONE : Backlog.classify(fillFraction, GROWING_FILL_FRACTION);
     }
 
-    /** Returns what the store has taken since it was opened. */
-    WriteVolume getWriteVolume() {
+    @Override
+    public WriteVolume getWriteVolume() {
         synchronized (monitor) {
             return new WriteVolume(writeCount, rotatedBytes + layers.active().getByteCount());
         }
     }
 
-    /** Updates the statistics, and starts the flush of a buffer that is old or slows readers. */
-    void handleTick() {
+    /** It also starts the flush of a buffer that slows readers. */
+    @Override
+    public void handleTick() {
         refreshStatisticsIfDue();
         rowCacheLoader.startIfNeeded();
         boolean isDiskFull = tier.isDiskFull();

@@ -1,6 +1,7 @@
 package io.rangeview.storage.buffer;
 
 import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.resident.ScanAdmissionPolicy;
 
 /** All records of a key range, as an entry of an {@link IntervalMap}. A flush rewrites them in place, because the garbage collector would
  * copy new entries in every pause. Readers take no lock, and check {@link #epoch} and {@link #isRemoved} afterwards. */

@@ -3,6 +3,7 @@ package io.rangeview.storage.buffer;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.resident.ScanAdmissionPolicy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.rangeview.storage.buffer;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.resident.ScanAdmissionPolicy;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;

@@ -4,6 +4,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.Scan;
+import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;

@@ -3,6 +3,8 @@ package io.rangeview.storage.buffer;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.runtime.ThreadGroupPriority;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.storage.MemoryLayer;
+import io.rangeview.storage.MemoryLayer.WriteVolume;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
@@ -40,22 +42,32 @@ public final class RocksStores implements AutoCloseable {
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final RocksTiers tiers;
-    private final BufferedStore baseStore;
-    private final BufferedStore viewStore;
+    private final MemoryLayer baseStore;
+    private final MemoryLayer viewStore;
+    private final Runnable threadShutdown;
     private final ThreadGroupPriority flushPriority;
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
 
     private volatile long maxResidentBytes;
     private boolean isClosed;
-    private BufferedStore.WriteVolume lastVolume = new BufferedStore.WriteVolume(0, 0);
+    private WriteVolume lastVolume = new WriteVolume(0, 0);
 
-    private RocksStores(RocksTiers tiers, BufferedStore baseStore, BufferedStore viewStore, DiskReservations disk) {
+    private RocksStores(
+            RocksTiers tiers,
+            MemoryLayer baseStore,
+            MemoryLayer viewStore,
+            Runnable threadShutdown,
+            DiskReservations disk) {
         this.tiers = tiers;
         this.baseStore = baseStore;
         this.viewStore = viewStore;
+        this.threadShutdown = threadShutdown;
         this.flushPriority = new ThreadGroupPriority(
-                List.of(baseStore.getFlushThreadName(), viewStore.getFlushThreadName(), RocksOptions.FLUSH_THREAD_NAME),
+                List.of(
+                        ResidentNodeStores.BASE_THREAD_NAME,
+                        ResidentNodeStores.VIEW_THREAD_NAME,
+                        RocksOptions.FLUSH_THREAD_NAME),
                 ThreadPriority.BACKGROUND);
         disk.addStore(baseStore);
         disk.addStore(viewStore);
@@ -105,21 +117,31 @@ public final class RocksStores implements AutoCloseable {
                 - intervalCacheBytes
                 + computeUnusedFlushBytes(memoryBytes, bufferBytes);
         var tiers = new RocksTiers(dataDirectory, blockCacheBytes, bufferBytes, minRangeBytes, disk);
+        long minRowBytes = rowCacheBytes + extraRowCacheBytes;
+        long maxRowBytes = MAX_ROW_CACHE_GROWTH_FACTOR * rowCacheBytes + extraRowCacheBytes;
+        long viewCacheBytes = intervalCacheBytes + extraViewCacheBytes;
+        if (ResidentNodeStores.isEnabled()) {
+            var stores = new ResidentNodeStores(dataDirectory, bufferBytes, disk);
+            return new RocksStores(
+                    tiers,
+                    stores.openBaseStore(tiers.getBaseTier(), minRowBytes, maxRowBytes),
+                    stores.openViewStore(tiers.getViewTier(), viewCacheBytes),
+                    stores::close,
+                    disk);
+        }
         var baseStore = new BufferedStore(
                 tiers.getBaseTier(),
-                new RowCache(
-                        rowCacheBytes + extraRowCacheBytes,
-                        MAX_ROW_CACHE_GROWTH_FACTOR * rowCacheBytes + extraRowCacheBytes),
+                new RowCache(minRowBytes, maxRowBytes),
                 new IntervalCache(0),
                 bufferBytes,
-                "base-flush");
+                ResidentNodeStores.BASE_THREAD_NAME);
         var viewStore = new BufferedStore(
                 tiers.getViewTier(),
                 new RowCache(0),
-                new IntervalCache(intervalCacheBytes + extraViewCacheBytes),
+                new IntervalCache(viewCacheBytes),
                 bufferBytes,
-                "view-flush");
-        return new RocksStores(tiers, baseStore, viewStore, disk);
+                ResidentNodeStores.VIEW_THREAD_NAME);
+        return new RocksStores(tiers, baseStore, viewStore, () -> {}, disk);
     }
 
     public Stores getBaseStore() {
@@ -127,7 +149,7 @@ public final class RocksStores implements AutoCloseable {
     }
 
     public StoreRouter getBaseRouter() {
-        return baseStore.getRouter();
+        return tiers.getBaseTier().getRouter();
     }
 
     public Store getViewStore() {
@@ -149,7 +171,7 @@ public final class RocksStores implements AutoCloseable {
     }
 
     public StoreStatistics getStatistics() {
-        return tiers.getStatistics(baseStore.getRowCache().getUsage(), viewStore.getScanCacheUsage());
+        return tiers.getStatistics(baseStore.getCacheUsage(), viewStore.getCacheUsage());
     }
 
     /** Flushes and closes both stores. Workers that still use them get a {@link StorageException}. */
@@ -163,6 +185,7 @@ public final class RocksStores implements AutoCloseable {
         tiers.stopPacing();
         viewStore.close();
         baseStore.close();
+        threadShutdown.run();
         tiers.close();
     }
 
@@ -188,10 +211,9 @@ public final class RocksStores implements AutoCloseable {
     }
 
     private void adjustRowCache() {
-        RowCache rowCache = baseStore.getRowCache();
-        if (maxResidentBytes > 0 && rowCache.isAdjustable()) {
+        if (maxResidentBytes > 0 && baseStore.isCacheAdjustable()) {
             try {
-                rowCache.adjustCapacity(maxResidentBytes - OperatingSystem.readResidentBytes());
+                baseStore.adjustCache(maxResidentBytes - OperatingSystem.readResidentBytes());
             } catch (IOException exception) {
                 LOGGER.debug("Cannot read the resident memory of the process", exception);
             }
@@ -199,10 +221,9 @@ public final class RocksStores implements AutoCloseable {
     }
 
     private void updatePacer(boolean hasBacklog) {
-        BufferedStore.WriteVolume base = baseStore.getWriteVolume();
-        BufferedStore.WriteVolume view = viewStore.getWriteVolume();
-        BufferedStore.WriteVolume volume =
-                new BufferedStore.WriteVolume(base.writeCount(), base.byteCount() + view.byteCount());
+        WriteVolume base = baseStore.getWriteVolume();
+        WriteVolume view = viewStore.getWriteVolume();
+        WriteVolume volume = new WriteVolume(base.writeCount(), base.byteCount() + view.byteCount());
         tiers.adjustPacing(
                 volume.byteCount() - lastVolume.byteCount(),
                 STATISTICS_INTERVAL,

@@ -1,6 +1,7 @@
 package io.rangeview.server.config;
 
 import io.rangeview.runtime.OperatingSystem;
+import io.rangeview.storage.buffer.ResidentNodeStores;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -150,7 +151,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     public List<String> getJvmOptions() {
         long heapMebibytes = getMaxHeapBytes() / MEBIBYTE;
         List<String> options = new ArrayList<>(List.of(
-                "-Xms" + (hasElasticHeap() ? heapMebibytes * 2 / 3 : heapMebibytes) + "m",
+                "-Xms" + getMinHeapBytes() / MEBIBYTE + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
                 "-XX:+UseG1GC",
@@ -217,6 +218,15 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return "glibc.malloc.arena_max=" + Math.clamp(totalBytes / BYTES_PER_MALLOC_ARENA, 1, MAX_MALLOC_ARENA_COUNT)
                 + ":glibc.malloc.mmap_threshold=" + MMAP_THRESHOLD_BYTES + ":glibc.malloc.trim_threshold="
                 + 2 * MMAP_THRESHOLD_BYTES + (usesHugePages() ? ":glibc.malloc.hugetlb=1" : "");
+    }
+
+    /** A resident store keeps only large values on the heap, so its pages may have the rest until a load needs it. */
+    private long getMinHeapBytes() {
+        long elasticBytes = getMaxHeapBytes() / MEBIBYTE * 2 / 3 * MEBIBYTE;
+        if (ResidentNodeStores.isEnabled() && hasElasticHeap()) {
+            return elasticBytes - getStoreHeapBytes() * 2 / 3;
+        }
+        return hasElasticHeap() ? elasticBytes : getMaxHeapBytes();
     }
 
     /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */

@@ -1,15 +1,15 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.resident;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * Decides which scans add their records to an {@link IntervalCache}. A scan that misses any key pays for a seek in every sorted
+ * Decides which scans add their records to the cache. A scan that misses any key pays for a seek in every sorted
  * run. So a full cache takes the scans that are repeated, and otherwise grows a few long runs of adjacent intervals instead of
  * many short ones. Thread-safe.
  */
-final class ScanAdmissionPolicy {
+public final class ScanAdmissionPolicy {
     private static final double FULL_FRACTION = 0.9;
 
     /** A short scan saves the most seeks for each cached byte. A longer one is admitted with a proportionally lower probability. */
@@ -33,13 +33,13 @@ final class ScanAdmissionPolicy {
     private final AtomicIntegerArray recentMisses;
 
     /**
-     * A scan that has read RocksDB.
+     * A scan that has read the disk.
      *
      * @param firstBound the start of its key range, or the end if it is reversed
      * @param byteCount the approximate size of all its records
      */
-    record Miss(byte[] firstBound, long recordCount, long cachedRecordCount, long byteCount) {
-        boolean isLong() {
+    public record Miss(byte[] firstBound, long recordCount, long cachedRecordCount, long byteCount) {
+        public boolean isLong() {
             return byteCount >= MIN_LONG_SCAN_BYTES;
         }
 
@@ -48,12 +48,12 @@ final class ScanAdmissionPolicy {
         }
     }
 
-    ScanAdmissionPolicy(long capacityBytes) {
+    public ScanAdmissionPolicy(long capacityBytes) {
         this.capacityBytes = capacityBytes;
         this.recentMisses = new AtomicIntegerArray(Math.toIntExact(capacityBytes / CAPACITY_BYTES_PER_RECENT_MISS + 1));
     }
 
-    boolean shouldAdmit(Miss miss, long usedBytes) {
+    public boolean shouldAdmit(Miss miss, long usedBytes) {
         boolean startsRun = !miss.extendsRun() && !recordFirstBound(miss.firstBound());
         if (startsRun && miss.recordCount() < MIN_NEW_RUN_RECORD_COUNT) {
             return false;

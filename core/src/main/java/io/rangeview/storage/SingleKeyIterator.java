@@ -1,19 +1,18 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage;
 
-import io.rangeview.storage.StoreIterator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a point read, as a scan of one key. A point read ends at the newest layer that has the key, and uses Bloom filters,
  * whereas a scan reads a block of every sorted run.
  */
-final class SingleKeyIterator implements StoreIterator {
+public final class SingleKeyIterator implements StoreIterator {
     private final byte[] key;
     private byte @Nullable [] unreadValue;
     private byte @Nullable [] currentValue;
 
     /** {@code value} is null if {@code key} has no record. */
-    SingleKeyIterator(byte[] key, byte @Nullable [] value) {
+    public SingleKeyIterator(byte[] key, byte @Nullable [] value) {
         this.key = key;
         this.unreadValue = value;
     }

@@ -1,0 +1,302 @@
+package io.rangeview.storage.resident;
+
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.resident.LeafTree.CachePolicy;
+import io.rangeview.storage.resident.StoreState.Bypass;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Frees memory. Thread-safe.
+ *
+ * <p>While the pool is under pressure, a full leaf compresses and evicts its own unused rows, so that leaves stay nearly full. It is split
+ * only if it has none. The pages for that come from a CLOCK hand, which visits the leaves in key order, lowers their use counts, evicts the
+ * unused records, and packs the rest to the left.
+ */
+final class Evictor {
+    /** A row is compressed up to this use count. */
+    private static final int MAX_COLD_USE_COUNT = 1;
+
+    private static final int MIN_COMPRESSED_BYTES = 64;
+    private static final int MIN_STEPS_PER_GROWTH = 4;
+
+    /** A step may free only a tenth of a page. */
+    private static final int STEPS_PER_ADDED_PAGE = 16;
+
+    private static final int MAX_STEPS_PER_TICK = 20_000;
+
+    private final ResidentMemory memory;
+    private final PagePool pool;
+    private final int pageBytes;
+    private final List<LeafTree> cachedTrees;
+    private final ReentrantLock handLock = new ReentrantLock();
+    private int handTreeIndex;
+    private byte[] handKey = Attachment.NO_BYTES;
+
+    /** No leaf has garbage of this epoch or an older one. Only the checkpoints use it. */
+    private long sweptEpoch;
+
+    Evictor(ResidentMemory memory) {
+        this.memory = memory;
+        this.pool = memory.pool();
+        this.pageBytes = pool.getPageBytes();
+        this.cachedTrees = memory.trees().stream()
+                .filter(tree -> tree.getPolicy() != CachePolicy.NONE)
+                .toList();
+    }
+
+    /**
+     * Returns whether the latched {@code leaf} has room for a record of {@code recordBytes} at {@code index}, which is the result of {@link
+     * Leaf#findKey}. Otherwise it compacts or splits the leaf and unlatches it, and the caller searches again.
+     */
+    boolean makeRoom(LeafTree tree, Leaf leaf, int index, ByteSlice key, int recordBytes) {
+        int requiredBytes = index < 0
+                ? Leaf.SLOT_BYTES + recordBytes
+                : recordBytes <= leaf.getCapacity(index) ? 0 : recordBytes + LeafTree.SPARE_BYTES;
+        if (requiredBytes <= leaf.getFreeBytes()) {
+            return true;
+        }
+        reorganizeLeaf(tree, leaf, key, requiredBytes);
+        tree.unlatchLeaf(leaf);
+        return false;
+    }
+
+    /** Frees pages in proportion to {@code addedBytes}, if the pool is over its capacity. The caller holds no latch. */
+    void evictAfterGrowth(long addedBytes) {
+        if (pool.isOverCapacity()) {
+            advanceHand(MIN_STEPS_PER_GROWTH + addedBytes * STEPS_PER_ADDED_PAGE / pageBytes);
+        }
+    }
+
+    /** Frees some pages in advance, so that writers seldom have to, and returns unused memory to the operating system. */
+    void evictInBackground() {
+        long maxStepCount = Math.min(MAX_STEPS_PER_TICK, pool.getUsedBytes() / pageBytes);
+        // The lock is released between steps, so that a writer who needs pages is not turned away for long.
+        for (int step = 0; step < maxStepCount && pool.lacksReserve(); step += MIN_STEPS_PER_GROWTH) {
+            advanceHand(MIN_STEPS_PER_GROWTH);
+        }
+        int pageLimit = pool.tryStartShrinking();
+        if (pageLimit >= 0) {
+            for (LeafTree tree : memory.trees()) {
+                tree.changeLeaves(KeyRanges.ALL_KEYS, leaf -> {
+                    if (leaf.getPageIndex() >= pageLimit) {
+                        tree.compactLeaf(leaf);
+                    }
+                });
+            }
+            pool.finishShrinking();
+        }
+    }
+
+    /** Drops the old versions that no snapshot uses, and the external records that must not stay on the heap. */
+    void releaseAttachments() {
+        for (LeafTree tree : memory.trees()) {
+            for (int remainingCount = tree.countQueuedLeaves(); remainingCount > 0; remainingCount--) {
+                Leaf leaf = tree.latchQueuedLeaf();
+                if (leaf != null) {
+                    releaseAttachments(tree, leaf, memory.getState());
+                    tree.unlatchLeaf(leaf);
+                }
+            }
+        }
+    }
+
+    /** Drops the written records that a checkpoint has made evictable, and that nobody is likely to read. */
+    void sweepWrittenRecords() {
+        StoreState initialState = memory.getState();
+        for (LeafTree tree : memory.trees()) {
+            if (tree.getPolicy() != CachePolicy.BY_KEY) {
+                tree.changeLeaves(KeyRanges.ALL_KEYS, leaf -> {
+                    if (leaf.getMaxEpoch() > sweptEpoch) {
+                        leaf.foldUseMask();
+                        dropGarbage(tree, leaf, -1, memory.getState());
+                    }
+                });
+            }
+        }
+        long evictableEpoch = initialState.tier().evictableEpoch();
+        sweptEpoch = initialState.pins().length == 0
+                ? evictableEpoch
+                : Math.min(evictableEpoch, initialState.pins()[0].includedEpoch());
+    }
+
+    /** Discards all that is cached of the keys of {@code bypass}. No snapshot from before its commit may be open. */
+    void discardCachedKeys(Bypass bypass) {
+        for (LeafTree tree : memory.trees()) {
+            tree.changeLeaves(bypass.keys(), leaf -> {
+                byte[] end = Objects.requireNonNullElse(leaf.getHighKey(), KeyRanges.ALL_KEYS.end());
+                if (bypass.overlapsKeys(tree.getFamily(), new KeyRange(leaf.getLowKey(), end))) {
+                    StoreState state = memory.getState();
+                    for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+                        leaf.setTag(index, leaf.getTag(index) & ~(Tags.GAP | Tags.ABSENT_BEFORE));
+                        tryEvictRecord(tree, leaf, index, state);
+                    }
+                    leaf.setGapBefore(0, false);
+                }
+            });
+        }
+    }
+
+    /** Evicts a record of the latched {@code leaf}, unless a reader needs one of its versions. {@code state} is from after the latch. */
+    static boolean tryEvictRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+        long tag = leaf.getTag(index);
+        Attachment attachment = leaf.getAttachment(index);
+        OldVersion oldVersions = attachment == null ? null : attachment.oldVersions();
+        if (!(Tags.hasFlag(tag, Tags.CACHED) || state.isEvictable(Tags.getEpoch(tag)))
+                || OldVersion.isAnyRequired(oldVersions, state)) {
+            return false;
+        }
+        if (isDeletionWithinGap(leaf, index, tag) && oldVersions == null) {
+            leaf.raiseGapEpoch(Tags.getEpoch(tag));
+        } else {
+            leaf.setGapBefore(index, false);
+        }
+        tree.setAttachment(leaf, index, null);
+        leaf.removeSlot(index);
+        return true;
+    }
+
+    private void reorganizeLeaf(LeafTree tree, Leaf leaf, ByteSlice key, int requiredBytes) {
+        StoreState state = memory.getState();
+        leaf.foldUseMask();
+        dropGarbage(tree, leaf, leaf.findKey(key), state);
+        // A compaction must leave some room, or the next write repeats it.
+        int maxUsedBytes = pageBytes - requiredBytes - pageBytes / 64;
+        if (tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure()) {
+            int writtenIndex = leaf.findKey(key);
+            for (int index = 0; index < leaf.getRecordCount() && leaf.getUsedBytes() > maxUsedBytes; index++) {
+                if (index != writtenIndex && Tags.getUseCount(leaf.getTag(index)) <= MAX_COLD_USE_COUNT) {
+                    tryCompressRecord(tree, leaf, index, state);
+                }
+            }
+            for (int index = leaf.getRecordCount() - 1; index >= 0 && leaf.getUsedBytes() > maxUsedBytes; index--) {
+                long tag = leaf.getTag(index);
+                if (index != writtenIndex && Tags.getUseCount(tag) == 0 && isOutsideGaps(leaf, index, tag)) {
+                    tryEvictRecord(tree, leaf, index, state);
+                }
+            }
+        }
+        if (leaf.getUsedBytes() <= maxUsedBytes || leaf.getRecordCount() < 2) {
+            tree.compactLeaf(leaf);
+        } else {
+            tree.splitLeaf(leaf, key);
+        }
+    }
+
+    /** Evicts the records other than {@code keptIndex} that would save no read. */
+    private static void dropGarbage(LeafTree tree, Leaf leaf, int keptIndex, StoreState state) {
+        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+            if (index != keptIndex && isGarbage(tree, leaf, index)) {
+                tryEvictRecord(tree, leaf, index, state);
+            }
+        }
+    }
+
+    private static boolean isGarbage(LeafTree tree, Leaf leaf, int index) {
+        long tag = leaf.getTag(index);
+        if (tree.getPolicy() == CachePolicy.NONE) {
+            return true;
+        }
+        if (isDeletionWithinGap(leaf, index, tag)) {
+            return leaf.getAttachment(index) == null;
+        }
+        boolean isWritten = !Tags.hasFlag(tag, Tags.CACHED);
+        boolean isUnread = tree.getPolicy() == CachePolicy.BY_SCAN && Tags.getUseCount(tag) == 0;
+        return isWritten && (isUnread || Tags.hasFlag(tag, Tags.DELETION)) && isOutsideGaps(leaf, index, tag);
+    }
+
+    private static boolean isDeletionWithinGap(Leaf leaf, int index, long tag) {
+        return (tag & (Tags.DELETION | Tags.GAP | Tags.BOUNDARY)) == (Tags.DELETION | Tags.GAP)
+                && leaf.hasGapBefore(index);
+    }
+
+    private static boolean isOutsideGaps(Leaf leaf, int index, long tag) {
+        return !Tags.hasFlag(tag, Tags.GAP) && !leaf.hasGapBefore(index);
+    }
+
+    private void releaseAttachments(LeafTree tree, Leaf leaf, StoreState state) {
+        boolean hasAttachments = false;
+        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+            Attachment attachment = leaf.getAttachment(index);
+            if (attachment == null) {
+                continue;
+            }
+            boolean isSurplus = attachment.key() != null
+                    && (tree.getPolicy() == CachePolicy.NONE
+                            || tree.getExternalBytes() > memory.maxExternalBytes() / 2);
+            if (!isSurplus || !tryEvictRecord(tree, leaf, index, state)) {
+                if (OldVersion.isAnyUnused(attachment.oldVersions(), state)) {
+                    OldVersion versions = OldVersion.pruneVersions(attachment.oldVersions(), state);
+                    tree.setAttachment(leaf, index, Attachment.withOldVersions(attachment, versions));
+                }
+                hasAttachments |= leaf.getAttachment(index) != null;
+            }
+        }
+        if (!hasAttachments) {
+            leaf.clearAttachments();
+        }
+    }
+
+    private void advanceHand(long maxStepCount) {
+        if (handLock.tryLock()) {
+            try {
+                for (long step = 0; step < maxStepCount && pool.lacksReserve(); step++) {
+                    visitNextLeaf();
+                }
+            } finally {
+                handLock.unlock();
+            }
+        }
+    }
+
+    private void visitNextLeaf() {
+        LeafTree tree = cachedTrees.get(handTreeIndex);
+        Leaf leaf = tree.latchLeaf(new ByteSlice(handKey));
+        StoreState state = memory.getState();
+        leaf.foldUseMask();
+        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+            long tag = leaf.getTag(index);
+            int useCount = Tags.getUseCount(tag);
+            leaf.setTag(index, Tags.withUseCount(tag, Math.max(0, useCount - 1)));
+            boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
+            if ((useCount == 0 && !hasShrunk) || isGarbage(tree, leaf, index)) {
+                tryEvictRecord(tree, leaf, index, state);
+            }
+        }
+        byte[] lowKey = leaf.getLowKey();
+        byte[] highKey = leaf.getHighKey();
+        tree.unlatchLeaf(leaf);
+        tree.repackLeaves(lowKey, pageBytes * 13 / 16, pageBytes * 31 / 32);
+        handKey = Objects.requireNonNullElse(highKey, Attachment.NO_BYTES);
+        handTreeIndex = highKey == null ? (handTreeIndex + 1) % cachedTrees.size() : handTreeIndex;
+    }
+
+    /** Compresses a clean row that is read by key, and returns whether it has shrunk. */
+    private boolean tryCompressRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+        long tag = leaf.getTag(index);
+        if (Tags.getDictionaryId(tag) != Tags.NO_DICTIONARY
+                || leaf.getCapacity(index) < MIN_COMPRESSED_BYTES
+                || Tags.hasFlag(tag, Tags.DELETION | Tags.GAP)
+                || !(Tags.hasFlag(tag, Tags.CACHED)
+                        || Tags.getEpoch(tag) <= state.tier().evictableEpoch())
+                || tree.getFamily() != Family.ROWS
+                || tree.getPolicy() != CachePolicy.BY_KEY
+                || !memory.compressor().acceptsValues()) {
+            return false;
+        }
+        var key = new ByteSlice(Attachment.NO_BYTES);
+        var value = new ByteSlice(Attachment.NO_BYTES);
+        int dictionaryId =
+                leaf.tryCopyRecord(index, key, value) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
+        long newTag = Tags.withDictionaryId(tag, dictionaryId);
+        leaf.setTag(index, newTag);
+        if (!Tags.isCompressed(newTag)) {
+            return false;
+        }
+        leaf.writeRecord(index, key, value, RecordFormat.createHeader(key, value), 0);
+        return true;
+    }
+}

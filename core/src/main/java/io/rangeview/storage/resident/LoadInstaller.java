@@ -1,0 +1,198 @@
+package io.rangeview.storage.resident;
+
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.TierSnapshot;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.resident.LeafTree.CachePolicy;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Caches what a reader has found in a tier snapshot. It never replaces a record. It discards a load if the store may have evicted a newer
+ * version, or if a range deletion or a bypass covers the keys. Thread-safe.
+ */
+final class LoadInstaller {
+    private static final ByteSlice NO_VALUE = new ByteSlice();
+
+    private final ResidentMemory memory;
+    private final Evictor evictor;
+
+    /** The tier snapshot that a load has read. */
+    record LoadSource(long epoch, long version) {
+        LoadSource(TierSnapshot snapshot) {
+            this(snapshot.getEpoch(), snapshot.getVersion());
+        }
+
+        boolean isCurrent(StoreState state) {
+            return epoch >= state.tier().evictableEpoch()
+                    && version >= state.tier().minLoadVersion();
+        }
+    }
+
+    LoadInstaller(ResidentMemory memory, Evictor evictor) {
+        this.memory = memory;
+        this.evictor = evictor;
+    }
+
+    /** Caches a record, or its absence if {@code value} is null. */
+    void installRecord(LoadSource source, Family family, ByteSlice key, byte @Nullable [] value) {
+        LeafTree tree = memory.getTree(family);
+        if (tree.getPolicy() != CachePolicy.NONE) {
+            ByteSlice valueSlice = value == null ? NO_VALUE : new ByteSlice(value);
+            memory.changeLeaves(() -> {
+                insertRecord(source, tree, key, valueSlice, value == null ? Tags.DELETION : 0, 0);
+                evictor.evictAfterGrowth(key.getLength() + valueSlice.getLength());
+            });
+        }
+    }
+
+    /**
+     * Caches the rows of an interval, and the gaps between them.
+     *
+     * @param rows are all rows of the tier in {@code keys}, and possibly the one at its end. Their keys descend if {@code isReversed}
+     */
+    void installInterval(LoadSource source, KeyRange keys, WriteSet rows, boolean isReversed) {
+        LeafTree tree = memory.getTree(Family.ROWS);
+        var loadedKeys = new LoadedKeys(rows, isReversed);
+        memory.changeLeaves(() -> {
+            var value = new ByteSlice();
+            for (int index = 0; index < loadedKeys.getCount(); index++) {
+                rows.getValue(loadedKeys.getOperationIndex(index), value);
+                insertRecord(source, tree, loadedKeys.getKey(index), value, 0, 1);
+            }
+            if (!loadedKeys.hasKeyAt(0, keys.start())) {
+                insertRecord(source, tree, new ByteSlice(keys.start()), NO_VALUE, Tags.DELETION, 1);
+            }
+            if (!loadedKeys.hasKeyAt(loadedKeys.getCount() - 1, keys.end())) {
+                insertRecord(source, tree, new ByteSlice(keys.end()), NO_VALUE, Tags.DELETION | Tags.BOUNDARY, 1);
+            }
+            // No key lies between a key and its successor, at which a continued scan starts.
+            byte[] start = keys.start();
+            boolean isSuccessor = start.length > 0 && start[start.length - 1] == 0;
+            KeyRange gapKeys = isSuccessor ? keys.withStart(Arrays.copyOf(start, start.length - 1)) : keys;
+            tree.changeLeaves(gapKeys, leaf -> {
+                StoreState state = memory.getState();
+                if (source.isCurrent(state)
+                        && !state.isBypassed(Family.ROWS, keys)
+                        && state.listDeletedRanges(Family.ROWS, keys, source.epoch(), ReadView.LATEST_EPOCH)
+                                .isEmpty()) {
+                    markGaps(source, leaf, keys, gapKeys.start(), loadedKeys);
+                }
+            });
+            evictor.evictAfterGrowth(rows.getByteCount());
+        });
+    }
+
+    private void insertRecord(
+            LoadSource source, LeafTree tree, ByteSlice key, ByteSlice value, int flags, int useCount) {
+        boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
+        if (isExternal && tree.getExternalBytes() + key.getLength() + value.getLength() > memory.maxExternalBytes()) {
+            return;
+        }
+        long header = isExternal ? 0 : RecordFormat.createHeader(key, value);
+        while (true) {
+            Leaf leaf = tree.latchLeaf(key);
+            StoreState state = memory.getState();
+            int index = leaf.findKey(key);
+            boolean isKnown = index < 0
+                    ? leaf.hasGapBefore(~index)
+                    : !Tags.hasFlag(leaf.getTag(index), Tags.BOUNDARY) || Tags.hasFlag(flags, Tags.BOUNDARY);
+            if (isKnown
+                    || !source.isCurrent(state)
+                    || state.isKeyDeleted(tree.getFamily(), key, source.epoch(), ReadView.LATEST_EPOCH)
+                    || state.isBypassed(tree.getFamily(), key)) {
+                tree.unlatchLeaf(leaf);
+                return;
+            }
+            if (evictor.makeRoom(tree, leaf, index, key, isExternal ? 0 : RecordFormat.getSize(header))) {
+                int gapFlag = index < 0 ? 0 : (int) leaf.getTag(index) & Tags.GAP;
+                if (index < 0) {
+                    index = ~index;
+                    leaf.insertSlot(index, key);
+                }
+                leaf.setTag(index, Tags.createTag(source.epoch(), flags | gapFlag | Tags.CACHED, useCount));
+                if (isExternal) {
+                    leaf.makeExternal(index);
+                    tree.setAttachment(leaf, index, new Attachment(key.toByteArray(), value.toByteArray(), null));
+                } else {
+                    leaf.writeRecord(index, key, value, header, 0);
+                }
+                tree.unlatchLeaf(leaf);
+                return;
+            }
+        }
+    }
+
+    /** Sets the gap flags between the records of {@code leaf} from {@code firstKey} to the end of {@code keys}, except over an evicted row. */
+    private static void markGaps(LoadSource source, Leaf leaf, KeyRange keys, byte[] firstKey, LoadedKeys loadedKeys) {
+        var holes = new BitSet();
+        var loadedSlots = new BitSet();
+        byte[] highKey = leaf.getHighKey();
+        for (int index = loadedKeys.findLowerBound(leaf.getLowKey()); index < loadedKeys.getCount(); index++) {
+            ByteSlice key = loadedKeys.getKey(index);
+            if (highKey != null && Leaf.compareBound(highKey, key) <= 0) {
+                break;
+            }
+            int slotIndex = leaf.findKey(key);
+            (slotIndex < 0 ? holes : loadedSlots).set(slotIndex < 0 ? ~slotIndex : slotIndex);
+        }
+        var start = new ByteSlice(keys.start());
+        var end = new ByteSlice(keys.end());
+        boolean coversLowKey = Leaf.compareBound(leaf.getLowKey(), start) >= 0;
+        int startIndex =
+                coversLowKey ? 0 : leaf.containsKey(start) ? leaf.findLowerBound(start) : leaf.getRecordCount();
+        int firstGapIndex = coversLowKey ? 0 : leaf.findLowerBound(new ByteSlice(firstKey)) + 1;
+        int endIndex = leaf.containsKey(end) ? leaf.findKey(end) : leaf.getRecordCount();
+        int lastGapIndex = endIndex < 0 ? ~endIndex - 1 : endIndex;
+        leaf.raiseGapEpoch(source.epoch());
+        for (int index = firstGapIndex; index <= lastGapIndex; index++) {
+            if (!holes.get(index)) {
+                leaf.setGapBefore(index, true);
+            }
+        }
+        for (int index = startIndex; index < (endIndex < 0 ? ~endIndex : endIndex); index++) {
+            long tag = leaf.getTag(index);
+            if (Tags.hasFlag(tag, Tags.BOUNDARY) && !loadedSlots.get(index)) {
+                leaf.setTag(
+                        index, Tags.createTag(source.epoch(), ((int) tag & Tags.GAP) | Tags.DELETION | Tags.CACHED, 1));
+            }
+        }
+        leaf.recordUse(startIndex, Math.max(0, lastGapIndex + 1 - startIndex));
+    }
+
+    /** The keys of a load, in ascending order. */
+    private static final class LoadedKeys {
+        private final WriteSet rows;
+        private final boolean isReversed;
+        private final ByteSlice key = new ByteSlice();
+
+        LoadedKeys(WriteSet rows, boolean isReversed) {
+            this.rows = rows;
+            this.isReversed = isReversed;
+        }
+
+        int getCount() {
+            return rows.getOperationCount();
+        }
+
+        int getOperationIndex(int index) {
+            return isReversed ? getCount() - 1 - index : index;
+        }
+
+        /** The slice is valid until the next call. */
+        ByteSlice getKey(int index) {
+            return rows.getKey(getOperationIndex(index), key);
+        }
+
+        boolean hasKeyAt(int index, byte[] expectedKey) {
+            return getCount() > 0 && Leaf.compareBound(expectedKey, getKey(index)) == 0;
+        }
+
+        int findLowerBound(byte[] bound) {
+            return KeyRanges.findLowerBound(getCount(), this::getKey, bound);
+        }
+    }
+}

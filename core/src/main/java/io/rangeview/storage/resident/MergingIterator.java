@@ -1,0 +1,245 @@
+package io.rangeview.storage.resident;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.ResidentSnapshot.ResidentIterator;
+import io.rangeview.storage.Scan;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.resident.TierCursor.Recording;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Returns a snapshot's resident records, and the tier's records in the unknown gaps between them. One thread uses it at a time. */
+final class MergingIterator implements ResidentIterator {
+    /** What the iterator does in an unknown gap. */
+    enum Mode {
+        STOP,
+        READ,
+        /** It also offers the rows to the cache. */
+        READ_AND_OFFER,
+        /** It also caches the rows, whatever the admission policy. */
+        READ_AND_CACHE
+    }
+
+    private enum Position {
+        NONE,
+        RESIDENT_RECORD,
+        TIER_RECORD
+    }
+
+    /** A new seek of the tier costs about as much as stepping over this many of its records. */
+    private static final int MAX_SKIPPED_RECORD_COUNT = 32;
+
+    private static final long MAX_RECORDED_BYTES = 512 << 10;
+
+    private final SnapshotLayers layers;
+    private final Family family;
+    private final Scan scan;
+    private final Mode mode;
+    private final BatchCursor cursor;
+    private final ByteSlice slice = new ByteSlice(Attachment.NO_BYTES);
+    private @Nullable List<Recording> recordings;
+    private @Nullable TierCursor tierCursor;
+    private Position position = Position.NONE;
+    private byte[] tierKey = Attachment.NO_BYTES;
+    private byte @Nullable [] resolvedCell;
+    private @Nullable Scan remainingScan;
+    private boolean isTierInGap;
+    private boolean hasEnded;
+    private boolean isClosed;
+    private int knownGapCount;
+    private long recordCount;
+    private long cachedRecordCount;
+    private long recordedBytes;
+
+    /** Takes over a reference of {@code layers}. */
+    MergingIterator(SnapshotLayers layers, Family family, Scan scan, Mode mode, BatchCursor cursor) {
+        this.layers = layers;
+        this.family = family;
+        this.scan = scan;
+        this.mode = mode;
+        this.cursor = cursor;
+    }
+
+    @Override
+    public boolean next() {
+        if (isClosed) {
+            throw new IllegalStateException("the iterator is closed");
+        }
+        position = Position.NONE;
+        resolvedCell = null;
+        while (!hasEnded) {
+            boolean isGapKnown = cursor.isGapKnown();
+            if (!isGapKnown && readGap()) {
+                return true;
+            }
+            if (tierCursor != null && isGapKnown && ++knownGapCount > MAX_SKIPPED_RECORD_COUNT) {
+                closeTierCursor();
+            }
+            isTierInGap = false;
+            if (hasEnded || !cursor.nextInBatch()) {
+                hasEnded = hasEnded || !cursor.nextBatch();
+            } else if (!cursor.isDeletion()) {
+                position = Position.RESIDENT_RECORD;
+                recordCount++;
+                cachedRecordCount += isGapKnown ? 1 : 0;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public byte[] getKey() {
+        return isAtTierRecord() ? tierKey : cursor.getKey(slice).toByteArray();
+    }
+
+    @Override
+    public ByteSlice borrowKey(ByteSlice key) {
+        return isAtTierRecord() ? key.setBytes(tierKey, 0, tierKey.length) : cursor.getKey(key);
+    }
+
+    @Override
+    public byte[] getValue() {
+        return isAtTierRecord()
+                ? getTierIterator().getValue()
+                : getResidentValue().toByteArray();
+    }
+
+    @Override
+    public ByteReader borrowValue() {
+        if (isAtTierRecord()) {
+            return getTierIterator().borrowValue();
+        }
+        ByteSlice value = getResidentValue();
+        return new ByteReader(value.getArray(), value.getOffset(), value.getLength());
+    }
+
+    @Override
+    public int getValueLength() {
+        return isAtTierRecord()
+                ? getTierIterator().getValueLength()
+                : getResidentValue().getLength();
+    }
+
+    @Override
+    public ByteReader borrowValuePrefix(int minBytes) {
+        return isAtTierRecord() ? getTierIterator().borrowValuePrefix(minBytes) : borrowValue();
+    }
+
+    @Override
+    public @Nullable Scan findRemainingScan() {
+        return remainingScan;
+    }
+
+    @Override
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        position = Position.NONE;
+        try {
+            closeTierCursor();
+            if (mode != Mode.READ && remainingScan == null) {
+                reportScan();
+            }
+        } finally {
+            layers.releaseReference();
+        }
+    }
+
+    /** Moves to the tier's next record in the current gap, and returns whether there is one. */
+    private boolean readGap() {
+        if (tierCursor == null) {
+            Scan gapScan = cursor.getRemainingScan();
+            if (gapScan.isEmpty()) {
+                return false;
+            }
+            if (mode == Mode.STOP) {
+                remainingScan = gapScan;
+                hasEnded = true;
+                return false;
+            }
+            tierCursor = new TierCursor(
+                    layers.getTier(),
+                    family,
+                    gapScan,
+                    layers.listDeletedRanges(family, new KeyRange(gapScan.start(), gapScan.end())),
+                    mode == Mode.READ ? 0 : MAX_RECORDED_BYTES - recordedBytes);
+        }
+        byte[] key = tierCursor.peekKey();
+        while (!isTierInGap && key != null && cursor.isBeforeGap(key)) {
+            tierCursor.consumeRecord();
+            key = tierCursor.peekKey();
+        }
+        isTierInGap = true;
+        knownGapCount = 0;
+        if (key == null || cursor.isAfterGap(key)) {
+            return false;
+        }
+        tierCursor.consumeRecord();
+        tierKey = key;
+        position = Position.TIER_RECORD;
+        recordCount++;
+        return true;
+    }
+
+    private void closeTierCursor() {
+        TierCursor closedCursor = tierCursor;
+        if (closedCursor == null) {
+            return;
+        }
+        tierCursor = null;
+        closedCursor.close();
+        recordings = recordings == null ? new ArrayList<>(1) : recordings;
+        Recording recording = closedCursor.findRecording();
+        if (recording != null) {
+            recordings.add(recording);
+            recordedBytes += recording.rows().getByteCount();
+        }
+    }
+
+    private void reportScan() {
+        TierLoader loader = layers.getLoader();
+        if (recordings == null) {
+            loader.recordScanHit();
+            return;
+        }
+        long recordedCount = recordings.stream()
+                .mapToLong(recording -> recording.rows().getOperationCount())
+                .sum();
+        long byteCount = recordedBytes + cachedRecordCount * recordedBytes / Math.max(1, recordedCount);
+        var miss = new ScanAdmissionPolicy.Miss(
+                scan.isReversed() ? scan.end() : scan.start(), recordCount, cachedRecordCount, byteCount);
+        if (loader.recordScanMiss(miss) || mode == Mode.READ_AND_CACHE) {
+            recordings.forEach(recording -> loader.installInterval(layers.getTier(), recording, scan.isReversed()));
+        }
+    }
+
+    private ByteSlice getResidentValue() {
+        if (family != Family.LARGE_CELLS) {
+            return cursor.getValue(slice);
+        }
+        if (resolvedCell == null) {
+            resolvedCell = layers.resolveLargeCell(getKey(), cursor.getValue(slice));
+        }
+        return slice.setBytes(resolvedCell, 0, resolvedCell.length);
+    }
+
+    private boolean isAtTierRecord() {
+        if (position == Position.NONE) {
+            throw new IllegalStateException("the iterator is not at a record");
+        }
+        return position == Position.TIER_RECORD;
+    }
+
+    private StoreIterator getTierIterator() {
+        return requireNonNull(tierCursor).getIterator();
+    }
+}
