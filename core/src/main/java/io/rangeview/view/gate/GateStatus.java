@@ -2,6 +2,7 @@ package io.rangeview.view.gate;
 
 import io.rangeview.runtime.Clock;
 import io.rangeview.view.stream.ProbeStamp;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseRange the base range of a segment with that condition, or with the oldest proof
  * @param oldestProof null if the condition is not {@code READY}, or if there are no segments
+ * @param oldestCompleteProof as {@code oldestProof}, but the segments also have the parts of the logged batches that were unfinished then; null if one has no such proof
  */
 public record GateStatus(
-        Condition condition, int baseRange, @Nullable ProbeStamp oldestProof) {
+        Condition condition,
+        int baseRange,
+        @Nullable ProbeStamp oldestProof,
+        @Nullable ProbeStamp oldestCompleteProof) {
     public static final GateStatus NO_SEGMENTS = new GateStatus(Condition.READY, 0, null);
     public static final GateStatus NOT_HELD = new GateStatus(Condition.NOT_HELD, 0, null);
 
@@ -26,6 +31,11 @@ public record GateStatus(
         /** It is new, or was found to have drifted. */
         BUILDING,
         NOT_HELD
+    }
+
+    /** Creates a status whose proof is complete. */
+    public GateStatus(Condition condition, int baseRange, @Nullable ProbeStamp oldestProof) {
+        this(condition, baseRange, oldestProof, oldestProof);
     }
 
     public boolean isReady() {
@@ -45,7 +55,19 @@ public record GateStatus(
             return oldestProof == null ? other : this;
         }
         int oldestRange = oldestProof.isAfter(other.oldestProof) ? other.baseRange : baseRange;
-        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof));
+        ProbeStamp completeProof = oldestCompleteProof == null || other.oldestCompleteProof == null
+                ? null
+                : oldestCompleteProof.combineOldest(other.oldestCompleteProof);
+        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof), completeProof);
+    }
+
+    /** Returns the status for a read that must not miss a part of a batch whose other parts are visible: a {@code SERIAL} one, or one that meets an expiry. */
+    GateStatus withoutPartialProofs() {
+        if (Objects.equals(oldestProof, oldestCompleteProof)) {
+            return this;
+        }
+        return new GateStatus(
+                oldestCompleteProof == null ? Condition.UNPROVEN : condition, baseRange, oldestCompleteProof);
     }
 
     public long computeProofAgeNanos(Clock clock) {

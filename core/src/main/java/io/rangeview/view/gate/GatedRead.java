@@ -156,7 +156,7 @@ final class GatedRead {
         return (retention == SnapshotRetention.IF_KEYS_REMAIN
                         || retention == SnapshotRetention.ALWAYS
                         || retention == SnapshotRetention.CUT_START)
-                && requirement.isFresh(status, PREFERRED_PROOF_AGE_NANOS / 2);
+                && requirement.isFresh(status.withoutPartialProofs(), PREFERRED_PROOF_AGE_NANOS / 2);
     }
 
     private GateStatus getStatus() {

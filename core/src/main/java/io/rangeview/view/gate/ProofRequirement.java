@@ -60,8 +60,10 @@ record ProofRequirement(
     }
 
     boolean isSatisfiedBy(GateStatus status) {
-        return (isProvenAfterArrival(status) || (!request.isSerial() && isFresh(status, maxProofAgeNanos)))
-                && (expirySeconds == 0 || expirySeconds <= computeProvenSeconds(status));
+        boolean isRecent = request.isSerial()
+                ? isProvenAfterArrival(status.withoutPartialProofs())
+                : isProvenAfterArrival(status) || isFresh(status, maxProofAgeNanos);
+        return isRecent && (expirySeconds == 0 || expirySeconds <= computeProvenSeconds(status));
     }
 
     boolean isFresh(GateStatus status, long maxAgeNanos) {
@@ -69,10 +71,14 @@ record ProofRequirement(
     }
 
     /**
-     * Returns the second that the probes of the ready {@code status} have carried to the leaders. The replica has every write whose
+     * Returns the second that the probes of {@code readyStatus} have carried to the leaders. The replica has every write whose
      * conditions can find a value live that expires up to then.
      */
-    long computeProvenSeconds(GateStatus status) {
+    long computeProvenSeconds(GateStatus readyStatus) {
+        GateStatus status = readyStatus.withoutPartialProofs();
+        if (!status.isReady()) {
+            return 0;
+        }
         ProbeStamp proof = status.oldestProof();
         OptionalLong carriedSeconds = proof == null
                 ? OptionalLong.empty()
@@ -98,7 +104,9 @@ record ProofRequirement(
     }
 
     Reply createRefusal(GateStatus status) {
-        return Reply.createUnavailable(describeStatus(status));
+        boolean awaitsBatch = isProvenAfterArrival(status) && !isProvenAfterArrival(status.withoutPartialProofs());
+        return Reply.createUnavailable(
+                awaitsBatch ? "it waits for an unfinished logged batch" : describeStatus(status));
     }
 
     private boolean isProvenAfterArrival(GateStatus status) {

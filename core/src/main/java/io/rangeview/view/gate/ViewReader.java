@@ -294,8 +294,9 @@ public final class ViewReader {
         PageBoundary boundary = new PageBoundary(runtime, gate, request, read.viewRange());
         GateStatus status = getStatus(read);
         boolean needsProofs = boundary.mayLagPreviousSnapshot(status);
-        boolean isLagging = !status.isReady()
-                || ProofAge.computeNanos(runtime, status.oldestProof(), request) >= WARNING_PROOF_AGE_NANOS;
+        GateStatus serialStatus = status.withoutPartialProofs();
+        boolean isLagging = !serialStatus.isReady()
+                || ProofAge.computeNanos(runtime, serialStatus.oldestProof(), request) >= WARNING_PROOF_AGE_NANOS;
         if (boundary.mayHaveBeenCrossed() || (needsProofs && isLagging)) {
             continuePreviousPage(read, boundary);
             return;

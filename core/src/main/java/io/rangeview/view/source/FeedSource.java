@@ -73,7 +73,7 @@ public final class FeedSource implements ReplicaObserver {
                 memory.getAccount(MemoryUse.ARCHIVED_DELTAS, shardIndex));
 
         this.queuePool = memory.getAccount(MemoryUse.OUTGOING_FRAMES, shardIndex);
-        this.proofRounds = new ProofRounds(runtime, sourcesByRange.values(), streamsById::size);
+        this.proofRounds = new ProofRounds(runtime, sourcesByRange.values(), streamsById::size, featureVersionSupplier);
         this.copyScheduler = new CopyScheduler(environment, control);
         this.catchUpScheduler =
                 new CatchUpScheduler(environment, control, memory.getAccount(MemoryUse.CATCH_UP_READERS, shardIndex));

@@ -2,6 +2,7 @@ package io.rangeview.view.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.flow.ServiceLimits;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
@@ -31,7 +32,9 @@ import java.util.stream.Stream;
  * excepts every range that has live feeds when it is sent and has not answered this round or a later one (invariant I13).
  *
  * <p>While a range waits only for transactions, a second proof includes that range and excepts the views of their tables instead. So an unfinished
- * batch delays no view of another table.
+ * batch delays no view of another table. A {@link StreamEvent.PartialProof} covers the views of its own tables.
+ *
+ * <p>Invariant: a partial proof omits only unacknowledged writes. A batch is acknowledged after each part is applied, and the read index then includes that entry.
  */
 final class ProofRounds {
     /** A round costs a read index for each range, so periodic rounds are further apart on a shard with many. */
@@ -48,6 +51,7 @@ final class ProofRounds {
     private final ShardRuntime runtime;
     private final Collection<RangeSource> ranges;
     private final IntSupplier streamCount;
+    private final IntSupplier featureVersion;
     private final CoalescedTask urgentRound;
     private Map<OutgoingStream, StreamRequest.Probe> unansweredProbes = new LinkedHashMap<>();
     private long roundCount;
@@ -75,7 +79,9 @@ final class ProofRounds {
     }
 
     /** Creates the rounds of {@code ranges}, a live view of the shard's sources. */
-    ProofRounds(ShardRuntime runtime, Collection<RangeSource> ranges, IntSupplier streamCount) {
+    ProofRounds(
+            ShardRuntime runtime, Collection<RangeSource> ranges, IntSupplier streamCount, IntSupplier featureVersion) {
+        this.featureVersion = featureVersion;
         this.streamCount = streamCount;
         this.runtime = runtime;
         this.ranges = ranges;
@@ -172,12 +178,16 @@ final class ProofRounds {
         range.getReplica().awaitAppliedViewDeltas(readIndex, tableIds -> {
             if (round.readIndexes.containsKey(range)
                     && !tableIds.equals(round.awaitedTableIds.get(range))
-                    && hasOtherViews(range, tableIds)) {
+                    && (sendsPartialProofs() || hasOtherViews(range, tableIds))) {
                 round.awaitedTableIds.put(range, tableIds);
                 round.hasUnsentResult = true;
                 sendProofsIfAnswered(round);
             }
         });
+    }
+
+    private boolean sendsPartialProofs() {
+        return featureVersion.getAsInt() >= FeatureVersions.DATA_PATH;
     }
 
     private static boolean hasOtherViews(RangeSource range, Set<Integer> tableIds) {
@@ -225,9 +235,11 @@ final class ProofRounds {
             newestSchema = schema.version() > newestSchema.version() ? schema : newestSchema;
         }
         BitSet unansweredRanges = (BitSet) exceptedRanges.clone();
+        BitSet partialRanges = new BitSet();
         Set<Integer> awaitedViewIds = new TreeSet<>();
         round.awaitedTableIds.forEach((range, tableIds) -> {
             unansweredRanges.clear(range.getReplica().getRange());
+            partialRanges.set(range.getReplica().getRange());
             for (int tableId : tableIds) {
                 range.getReplica()
                         .getSchema()
@@ -251,6 +263,11 @@ final class ProofRounds {
                 probe.getKey()
                         .getSender()
                         .sendNow(new StreamEvent.Proof(stamp, unansweredRanges, exceptedViewIds, leaderlessRanges));
+                if (sendsPartialProofs()) {
+                    probe.getKey()
+                            .getSender()
+                            .sendNow(new StreamEvent.PartialProof(stamp, partialRanges, alteredViewIds));
+                }
             }
         }
     }

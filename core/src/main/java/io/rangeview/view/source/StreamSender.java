@@ -92,7 +92,10 @@ final class StreamSender {
 
     /** Queues an event that may wait in the transport for other messages to the same node. No proof or cursor may pass a delta (invariant I13). */
     void sendDeferrable(StreamEvent event) {
-        if (openFrameCount != 0 && (event instanceof StreamEvent.Proof || event instanceof StreamEvent.Cursors)) {
+        if (openFrameCount != 0
+                && (event instanceof StreamEvent.Proof
+                        || event instanceof StreamEvent.PartialProof
+                        || event instanceof StreamEvent.Cursors)) {
             throw new IllegalStateException(
                     "stream " + streamId + ": " + event + " would pass the deltas of " + openFrameCount + " feeds");
         }

@@ -22,6 +22,7 @@ public sealed interface StreamEvent extends Encodable {
     int PROOF_TAG = 5;
     int START_TAG = 6;
     int INDEXED_FRAME_TAG = 7;
+    int PARTIAL_PROOF_TAG = 8;
 
     /** The estimated memory of an event or mutation, without its keys and values. */
     int OVERHEAD_BYTES = 96;
@@ -182,6 +183,19 @@ public sealed interface StreamEvent extends Encodable {
         }
     }
 
+    /**
+     * As {@link Proof}, for the live feeds of {@code baseRanges}, which may still lack parts of logged batches that were prepared before {@code stamp}.
+     * Such a batch is not acknowledged yet, so this satisfies {@code max_staleness}. It follows a proof with the same stamp, and needs feature version 8.
+     */
+    record PartialProof(ProbeStamp stamp, BitSet baseRanges, List<Integer> exceptedViewIds) implements StreamEvent {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            stamp.writeTo(writer.writeByte(PARTIAL_PROOF_TAG));
+            writer.writeBytes(baseRanges.toByteArray());
+            writer.writeList(exceptedViewIds, (viewId, output) -> output.writeVarLong(viewId));
+        }
+    }
+
     static StreamEvent readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
@@ -197,6 +211,11 @@ public sealed interface StreamEvent extends Encodable {
                         BitSet.valueOf(reader.readBytes()),
                         reader.readList(ByteReader::readVarInt),
                         BitSet.valueOf(reader.readBytes()));
+            case PARTIAL_PROOF_TAG ->
+                new PartialProof(
+                        ProbeStamp.readFrom(reader),
+                        BitSet.valueOf(reader.readBytes()),
+                        reader.readList(ByteReader::readVarInt));
             default -> throw new DecodingException("unknown stream event tag " + tag);
         };
     }

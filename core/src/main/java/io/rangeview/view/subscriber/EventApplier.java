@@ -94,6 +94,7 @@ final class EventApplier {
                 yield true;
             }
             case StreamEvent.Proof proof -> applyProof(stream, proof);
+            case StreamEvent.PartialProof proof -> applyPartialProof(stream, proof);
         };
     }
 
@@ -173,6 +174,16 @@ final class EventApplier {
         if (isValid) {
             stream.addProof(proof);
             writer.getGatePublisher().addLeaderlessRanges(proof.leaderlessBaseRanges());
+            listener.handleProof();
+        }
+        return isValid;
+    }
+
+    private boolean applyPartialProof(IncomingStream stream, StreamEvent.PartialProof proof) {
+        ProbeStamp provenStamp = stream.getProvenStamp();
+        boolean isValid = provenStamp != null && !proof.stamp().isAfter(provenStamp);
+        if (isValid) {
+            stream.addPartialProof(proof);
             listener.handleProof();
         }
         return isValid;

@@ -40,15 +40,20 @@ final class GateSummary {
     private record StatusKey(
             GateStatus.Condition condition,
             @Nullable StreamProof streamProof,
-            @Nullable ProbeStamp ownProof) {
+            @Nullable ProbeStamp ownProof,
+            @Nullable ProbeStamp ownCompleteProof) {
         static StatusKey fromGroup(SegmentGroup group) {
             GateStatus status = group.getGateStatus();
             StreamProof streamProof = status.isReady() ? group.getSubscription().getStreamProof() : null;
-            return new StatusKey(status.condition(), streamProof, streamProof == null ? status.oldestProof() : null);
+            return streamProof == null
+                    ? new StatusKey(status.condition(), null, status.oldestProof(), status.oldestCompleteProof())
+                    : new StatusKey(status.condition(), streamProof, null, null);
         }
 
         GateStatus getStatus(int baseRange) {
-            return new GateStatus(condition, baseRange, streamProof == null ? ownProof : streamProof.getStamp());
+            return streamProof == null
+                    ? new GateStatus(condition, baseRange, ownProof, ownCompleteProof)
+                    : new GateStatus(condition, baseRange, streamProof.getStamp());
         }
     }
 

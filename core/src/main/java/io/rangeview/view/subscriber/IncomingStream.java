@@ -1,5 +1,7 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.IntMaps;
@@ -148,6 +150,19 @@ final class IncomingStream {
                 if (group.getSubscription().getStage() == Subscription.Stage.COVERED) {
                     uncoveredGroups.remove(group);
                 }
+                proofListener.accept(group);
+            }
+        }
+    }
+
+    /** The covered groups have a complete proof that is at least as recent. */
+    void addPartialProof(StreamEvent.PartialProof event) {
+        for (SegmentGroup group : List.copyOf(uncoveredGroups)) {
+            IncomingFeed feed = group.getFeed();
+            if (event.baseRanges().get(feed.getBaseRange())
+                    && !event.exceptedViewIds().contains(feed.getViewId())) {
+                group.getSubscription()
+                        .addPartialProof(event.stamp(), requireNonNull(proof).getStamp());
                 proofListener.accept(group);
             }
         }

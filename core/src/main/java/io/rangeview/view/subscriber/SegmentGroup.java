@@ -195,7 +195,7 @@ final class SegmentGroup {
     /** Takes over the segments of {@code other}. This group must have no source. */
     void mergeGroup(SegmentGroup other) {
         viewRanges.or(other.viewRanges);
-        subscription.limitProof(requireNonNull(other.subscription.getProof()));
+        subscription.limitProof(requireNonNull(other.subscription.getCompleteProof()));
     }
 
     GateStatus getGateStatus() {
@@ -208,10 +208,12 @@ final class SegmentGroup {
         } else {
             condition = proof == null ? GateStatus.Condition.UNPROVEN : GateStatus.Condition.READY;
         }
-        return new GateStatus(condition, feed.getBaseRange(), condition == GateStatus.Condition.READY ? proof : null);
+        return condition == GateStatus.Condition.READY
+                ? new GateStatus(condition, feed.getBaseRange(), proof, subscription.getCompleteProof())
+                : new GateStatus(condition, feed.getBaseRange(), null);
     }
 
     private boolean isProvenAndFlushed() {
-        return position.isExact() && subscription.getProof() != null && isCompletionFlushed;
+        return position.isExact() && subscription.getCompleteProof() != null && isCompletionFlushed;
     }
 }

@@ -40,6 +40,7 @@ final class Subscription {
     private long sourceId = ShardRuntime.NO_NODE;
     private int feedNumber;
     private @Nullable ProbeStamp ownProof;
+    private @Nullable ProbeStamp partialProof;
     private @Nullable StreamProof streamProof;
     private long lastProgressNanos;
     private int failureCount;
@@ -76,9 +77,16 @@ final class Subscription {
         return feedNumber;
     }
 
-    /** Returns the latest proof since the node started, or null. */
+    /** Returns the latest proof since the node started, complete or partial, or null. */
     @Nullable
     ProbeStamp getProof() {
+        ProbeStamp complete = getCompleteProof();
+        return partialProof != null && (complete == null || partialProof.isAfter(complete)) ? partialProof : complete;
+    }
+
+    /** Returns the latest proof that includes the parts of unfinished batches, or null. */
+    @Nullable
+    ProbeStamp getCompleteProof() {
         return streamProof == null ? ownProof : streamProof.getStamp();
     }
 
@@ -129,14 +137,27 @@ final class Subscription {
         boolean isLatest = stamp.equals(latest.getStamp());
         changeStage(stage == Stage.LIVE, isLatest ? Stage.COVERED : Stage.LIVE);
         ownProof = stamp;
-        long latestNanos = latest.getStamp().monotonicNanos();
+        recordTimelyProof(stamp, latest.getStamp());
+        if (isLatest) {
+            streamProof = latest;
+            partialProof = null;
+            recordSuccess();
+        }
+    }
+
+    /** Every source would wait for the same batches, so this counts as progress. */
+    void addPartialProof(ProbeStamp stamp, ProbeStamp latestStamp) {
+        if (partialProof == null || stamp.isAfter(partialProof)) {
+            partialProof = stamp;
+            recordTimelyProof(stamp, latestStamp);
+        }
+    }
+
+    private void recordTimelyProof(ProbeStamp stamp, ProbeStamp latestStamp) {
+        long latestNanos = latestStamp.monotonicNanos();
         if (latestNanos - stamp.monotonicNanos() < StreamTiming.MAX_PROOF_DELAY_NANOS
                 && latestNanos - lastProgressNanos > 0) {
             lastProgressNanos = latestNanos;
-        }
-        if (isLatest) {
-            streamProof = latest;
-            recordSuccess();
         }
     }
 
@@ -160,6 +181,7 @@ final class Subscription {
     void limitProof(ProbeStamp other) {
         changeStage(stage == Stage.INACTIVE, Stage.INACTIVE);
         ownProof = requireNonNull(ownProof).combineOldest(other);
+        partialProof = null;
     }
 
     void recordFailure() {

@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A SERIAL read of one table's view, while a logged batch on another table is unfinished. */
+/** View reads while a logged batch is unfinished. */
 final class UnfinishedBatchProofTest {
     private static final Table OTHER_TABLE = Shipments.TABLE.withId(3).withName(Shipments.KEYSPACE, "other");
     private static final Table OTHER_VIEW = DRIVER_VIEW
@@ -64,6 +64,31 @@ final class UnfinishedBatchProofTest {
 
         assertThat(cluster.listRows(Shipments.TABLE)).hasSize(1);
         assertThat(read).as("SERIAL read of the other partition").isCompleted();
+    }
+
+    @Test
+    void viewOfTheBatchStaysFreshAndRefusesOnlySerialReads() {
+        cluster.createView(DRIVER_VIEW);
+        cluster.getCluster().getProofChecker().ignoreDamage();
+        Machine coordinator = startUnfinishedBatch();
+        cluster.runFor(Duration.ofSeconds(2));
+        int localId = IntStream.range(1, 100)
+                .filter(id -> getLeader(id).equals(coordinator))
+                .findFirst()
+                .orElseThrow();
+        cluster.waitFor(cluster.startWrite(coordinator, localId, List.of(ShipmentCluster.createUpsert(0, 2, 1))));
+
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.listRows(Shipments.TABLE))
+                .as("one part and the write")
+                .hasSize(2);
+        assertThat(IntStream.range(0, cluster.getRangeCount())
+                        .mapToObj(range -> ClusterFixtures.readRange(cluster, coordinator, DRIVER_VIEW, range))
+                        .flatMap(rows -> ShipmentCluster.listValues(rows, Shipments.DRIVER).stream()))
+                .containsExactlyInAnyOrder(1, 2);
+        CompletableFuture<ReadResult> serialRead = cluster.startRead(coordinator, DRIVER_VIEW, 0, true);
+        assertThat(ClusterFixtures.isSuccessful(cluster, serialRead)).isFalse();
     }
 
     private void assertReadSucceedsDuringBatch() {
