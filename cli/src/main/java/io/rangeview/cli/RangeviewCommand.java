@@ -37,6 +37,7 @@ import io.rangeview.cli.shell.ShellCommand;
 import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
+import io.rangeview.cli.value.TimestampFormat;
 import io.rangeview.server.BuildVersion;
 import java.io.PrintWriter;
 import java.util.List;
@@ -144,6 +145,7 @@ public final class RangeviewCommand {
                                 .collect(Collectors.joining()));
         return commandLine
                 .registerConverter(AddressPrefix.class, createConverter(AddressPrefix::new))
+                .registerConverter(TimestampFormat.class, createConverter(TimestampFormat::parseFormat))
                 .registerConverter(CpuList.class, createConverter(CpuList::parseList))
                 .registerConverter(QualifiedName.class, createConverter(QualifiedName::parseName))
                 .registerConverter(RangeInterval.class, createConverter(RangeInterval::parseInterval))

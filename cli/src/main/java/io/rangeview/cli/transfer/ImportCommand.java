@@ -4,6 +4,7 @@ import io.rangeview.cli.client.CqlSessions;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.cli.value.Notation;
+import io.rangeview.cli.value.TimestampFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -92,6 +93,14 @@ public final class ImportCommand extends TransferCommand {
     Notation.@Nullable DateOrder dateOrder;
 
     @Option(
+            names = "--timestamp-format",
+            paramLabel = "FORMAT",
+            description =
+                    "For times that are one number: epoch-millis, epoch-seconds, or a pattern such as yyyyMMddHHmm.")
+    @Nullable
+    TimestampFormat timestampFormat;
+
+    @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
             defaultValue = "UTC",
@@ -173,7 +182,8 @@ public final class ImportCommand extends TransferCommand {
     int transferRows(RetryingSession session, TableLayout table) throws IOException, InterruptedException {
         boolean isRegularFile = !isStandardStream() && Files.isRegularFile(file);
         Path checkpointPath = Objects.requireNonNullElse(checkpointFile, Path.of(file + ".checkpoint"));
-        var notation = new Notation(dateOrder, timeZone, decimalSeparator, false, truncatesKeyTimestamps, blobFormat);
+        var notation = new Notation(
+                dateOrder, timeZone, decimalSeparator, false, truncatesKeyTimestamps, blobFormat, timestampFormat);
         var options = new InputOptions(
                 getFormat(),
                 charset,

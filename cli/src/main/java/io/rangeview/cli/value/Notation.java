@@ -18,7 +18,8 @@ public record Notation(
         @Nullable Character decimalSeparator,
         boolean isDecimalCommaLikely,
         boolean truncatesKeyTimestamps,
-        BlobFormat blobFormat) {
+        BlobFormat blobFormat,
+        @Nullable TimestampFormat timestampFormat) {
     public static final Notation DEFAULT = new Notation(null, ZoneOffset.UTC, null, false);
 
     /** The order of day and month in a date such as {@code 01/02/2030}. */
@@ -37,10 +38,11 @@ public record Notation(
             ZoneId timeZone,
             @Nullable Character decimalSeparator,
             boolean isDecimalCommaLikely) {
-        this(dateOrder, timeZone, decimalSeparator, isDecimalCommaLikely, false, BlobFormat.HEX);
+        this(dateOrder, timeZone, decimalSeparator, isDecimalCommaLikely, false, BlobFormat.HEX, null);
     }
 
     public Notation withLikelyDecimalComma() {
-        return new Notation(dateOrder, timeZone, decimalSeparator, true, truncatesKeyTimestamps, blobFormat);
+        return new Notation(
+                dateOrder, timeZone, decimalSeparator, true, truncatesKeyTimestamps, blobFormat, timestampFormat);
     }
 }

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses dates, times and timestamps as programs and spreadsheets write them. Invalid or ambiguous text throws {@link
@@ -38,9 +39,6 @@ record TemporalParser(Notation notation) {
             Pattern.compile(OPTIONAL_WEEKDAY + "(?<month>[A-Za-z]{3,9})\\.? (?<day>\\d\\d?),? (?<year>\\d{4})"
                     + OPTIONAL_TIME));
 
-    /** A shorter number could as well count seconds, or days as in a spreadsheet. */
-    private static final Pattern EPOCH_MILLIS = Pattern.compile("-?\\d{12,13}");
-
     /** The abbreviations of standard times that {@link ZoneId} takes for regions with daylight saving time. */
     private static final Map<String, ZoneOffset> STANDARD_OFFSETS = Map.of(
             "WET",
@@ -53,11 +51,16 @@ record TemporalParser(Notation notation) {
             ZoneOffset.ofHours(2));
 
     LocalDate parseDate(String text) {
-        Matcher matcher = matchDate(text);
-        if (matcher.group("hour") != null && !getTime(matcher).equals(LocalTime.MIDNIGHT)) {
+        TimestampFormat format = notation.timestampFormat();
+        boolean isCompact = format != null
+                && !format.isEpochFormat()
+                && TimestampFormat.NUMBER.matcher(text).matches();
+        LocalDateTime dateTime =
+                format != null && isCompact ? format.parseDateTime(text) : getDateTime(matchDate(text));
+        if (!dateTime.toLocalTime().equals(LocalTime.MIDNIGHT)) {
             throw new DateTimeException("it has a time of day");
         }
-        return getDate(matcher);
+        return dateTime.toLocalDate();
     }
 
     LocalTime parseTime(String text) {
@@ -69,18 +72,23 @@ record TemporalParser(Notation notation) {
     }
 
     Instant parseTimestamp(String text) {
-        if (EPOCH_MILLIS.matcher(text).matches()) {
-            return Instant.ofEpochMilli(Long.parseLong(text));
+        if (TimestampFormat.NUMBER.matcher(text).matches()) {
+            TimestampFormat format = notation.timestampFormat();
+            return format == null
+                    ? TimestampFormat.parseUnnamedNumber(text)
+                    : format.parseInstant(text, dateTime -> resolveZone(dateTime, null));
         }
         Matcher matcher = matchDate(text);
-        LocalTime time = matcher.group("hour") == null ? LocalTime.MIDNIGHT : getTime(matcher);
-        LocalDateTime dateTime = getDate(matcher).atTime(time);
-        ZoneId zone = matcher.group("zone") == null ? notation.timeZone() : ZoneId.of(matcher.group("zone"));
+        return resolveZone(getDateTime(matcher), matcher.group("zone"));
+    }
+
+    private Instant resolveZone(LocalDateTime dateTime, @Nullable String zoneName) {
+        ZoneId zone = zoneName == null ? notation.timeZone() : ZoneId.of(zoneName);
         if (zone.getRules().getValidOffsets(dateTime).size() != 1) {
             throw new DateTimeException("a clock change in " + zone + " skips or repeats that time; add its offset");
         }
         ZonedDateTime zonedTime = dateTime.atZone(zone);
-        ZoneOffset standardOffset = matcher.group("zone") == null ? null : STANDARD_OFFSETS.get(zone.getId());
+        ZoneOffset standardOffset = zoneName == null ? null : STANDARD_OFFSETS.get(zone.getId());
         if (standardOffset != null && !standardOffset.equals(zonedTime.getOffset())) {
             throw new DateTimeException("on that date " + zone + " may mean " + standardOffset + " or "
                     + zonedTime.getOffset() + "; write the offset, or a region such as Europe/Oslo");
@@ -97,6 +105,10 @@ record TemporalParser(Notation notation) {
         }
         throw new DateTimeException(
                 "expected a date with a four-digit year, such as 2030-05-06 or 2030-05-06 07:08:09Z");
+    }
+
+    private LocalDateTime getDateTime(Matcher matcher) {
+        return getDate(matcher).atTime(matcher.group("hour") == null ? LocalTime.MIDNIGHT : getTime(matcher));
     }
 
     private LocalDate getDate(Matcher matcher) {

@@ -75,7 +75,14 @@ public final class ValueParser {
         this.keyParser = keyParser;
         this.scalars = new ScalarParser(notation, keyParser == null, truncatesTimestamps);
         this.nestedScalars = new ScalarParser(
-                new Notation(notation.dateOrder(), notation.timeZone(), '.', false, false, notation.blobFormat()),
+                new Notation(
+                        notation.dateOrder(),
+                        notation.timeZone(),
+                        '.',
+                        false,
+                        false,
+                        notation.blobFormat(),
+                        notation.timestampFormat()),
                 keyParser == null,
                 truncatesTimestamps);
     }

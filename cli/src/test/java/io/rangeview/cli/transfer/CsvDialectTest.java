@@ -248,7 +248,7 @@ class CsvDialectTest {
                 escape,
                 apostropheAction,
                 skipsTitles,
-                new Notation(null, ZoneOffset.UTC, null, false, false, blobFormat));
+                new Notation(null, ZoneOffset.UTC, null, false, false, blobFormat, null));
         RowSource source = RowSource.openSource(
                 new ByteArrayInputStream(text.getBytes(UTF_8)), table, options, new PrintWriter(log));
         List<String> values = new ArrayList<>();

@@ -224,6 +224,88 @@ class ValueParserTest {
                 .isEqualTo("[\"2030-05-06T07:08:09.123Z\"]");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "203005060705, yyyyMMddHHmm",
+        "250520300705, ddMMyyyyHHmm",
+        "122520300705, MMddyyyyHHmm",
+        "300506070559, a two-digit year",
+        "991231235959, a two-digit year",
+        "20300506070559, yyyyMMddHHmmss",
+        "20300506, yyyyMMdd",
+        "1904281500, epoch-seconds"
+    })
+    void refusesDigitsThatMayBeAnotherTime(String text, String expectedAlternative) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser.parseText(text, DataTypes.TIMESTAMP))
+                .withMessageContainingAll(expectedAlternative, "--timestamp-format");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser.parseText("[" + text + "]", DataTypes.listOf(DataTypes.TIMESTAMP)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "946684800000, 2000-01-01T00:00:00Z",
+        "-203005060705, 1963-07-27T09:42:19.295Z",
+        "1904281500123, 2030-05-06T07:05:00.123Z"
+    })
+    void readsUnambiguousMilliseconds(String text, String expectedTime) {
+        assertThat(convertText(parser, text, DataTypes.TIMESTAMP)).isEqualTo(expectedTime);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "yyyyMMddHHmm, 203005060705, 2030-05-06T05:05:00Z",
+        "yyyyMMddHHmm, 20300506, 2030-05-05T22:00:00Z",
+        "yyyyMMddHHmm, 2030-05-06T07:05Z, 2030-05-06T07:05:00Z",
+        "yyyyMMddHHmmss, 20300506070559, 2030-05-06T05:05:59Z",
+        "yyyyMMddHHmmssSSS, 20300506070559123, 2030-05-06T05:05:59.123Z",
+        "ddMMyyyyHHmm, 060520300705, 2030-05-06T05:05:00Z",
+        "MMddyyyy, 05062030, 2030-05-05T22:00:00Z",
+        "epoch-millis, 203005060705, 1976-06-07T14:17:40.705Z",
+        "epoch-millis, 0, 1970-01-01T00:00:00Z",
+        "epoch-seconds, 1904281500, 2030-05-06T07:05:00Z",
+        "epoch-seconds, -1.25, 1969-12-31T23:59:58.750Z"
+    })
+    void readsNumbersInTheNamedTimestampFormat(String format, String text, String expectedTime) {
+        ValueParser osloParser = createOsloParser(format);
+
+        assertThat(convertText(osloParser, text, DataTypes.TIMESTAMP)).isEqualTo(expectedTime);
+        assertThat(convertText(osloParser, "[\"" + text + "\"]", DataTypes.listOf(DataTypes.TIMESTAMP)))
+                .contains(expectedTime);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "yyyyMMddHHmm, 1904281500123, 12 digits",
+        "yyyyMMddHHmm, 203002300705, FEBRUARY 30",
+        "yyyyMMddHHmm, 203010270230, clock change",
+        "epoch-seconds, 1904281500123, years from 1970",
+        "epoch-millis, 1904281500123456, years from 1970"
+    })
+    void refusesNumbersOutsideTheNamedTimestampFormat(String format, String text, String expectedCause) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> createOsloParser(format).parseText(text, DataTypes.TIMESTAMP))
+                .withMessageContaining(expectedCause);
+    }
+
+    @Test
+    void readsTheDateOfACompactTimestampFormat() {
+        assertThat(convertText(createOsloParser("yyyyMMddHHmm"), "20300506", DataTypes.DATE))
+                .isEqualTo("2030-05-06");
+    }
+
+    private static ValueParser createOsloParser(String timestampFormat) {
+        return new ValueParser(new Notation(
+                null,
+                ZoneId.of("Europe/Oslo"),
+                null,
+                false,
+                false,
+                Notation.BlobFormat.HEX,
+                TimestampFormat.parseFormat(timestampFormat)));
+    }
+
     @Test
     void resolvesAmbiguityByTheNotation() {
         var german = new ValueParser(new Notation(DateOrder.DMY, ZoneId.of("Europe/Berlin"), ',', false));
