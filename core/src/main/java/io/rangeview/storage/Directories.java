@@ -2,6 +2,7 @@ package io.rangeview.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,6 +46,23 @@ public final class Directories {
     public static void sync(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    /**
+     * As {@link #sync}, for a directory that a user has chosen. Returns false if it cannot be synced at all: it lacks read permission, or
+     * its file system gives EINVAL or ENOTSUP, which Java reports only through the text of strerror. A sync that fails still throws.
+     */
+    public static boolean trySync(Path directory) throws IOException {
+        try {
+            sync(directory);
+            return true;
+        } catch (IOException failure) {
+            if (failure instanceof AccessDeniedException
+                    || String.valueOf(failure.getMessage()).matches(".*(Invalid argument|not supported).*")) {
+                return false;
+            }
+            throw failure;
         }
     }
 

@@ -20,11 +20,26 @@ public final class DurableFiles {
 
     /** Replaces {@code file} atomically. */
     public static void writeFile(Path file, byte[] content) throws IOException {
-        writeFile(file, content, file.resolveSibling(file.getFileName() + ".tmp"));
+        writeFile(file, content, getTemporaryFile(file));
     }
 
     /** Replaces {@code file} atomically. Concurrent writers must each have their own {@code temporaryFile}. */
     public static void writeFile(Path file, byte[] content, Path temporaryFile) throws IOException {
+        replaceFile(file, content, temporaryFile);
+        Directories.sync(getParent(file));
+    }
+
+    /** As {@link #writeFile}, but a power loss may restore the old content if the directory {@linkplain Directories#trySync has no sync}. */
+    public static void writeUserFile(Path file, byte[] content) throws IOException {
+        replaceFile(file, content, getTemporaryFile(file));
+        Directories.trySync(getParent(file));
+    }
+
+    private static Path getTemporaryFile(Path file) {
+        return file.resolveSibling(file.getFileName() + ".tmp");
+    }
+
+    private static void replaceFile(Path file, byte[] content, Path temporaryFile) throws IOException {
         Files.deleteIfExists(temporaryFile);
         try (FileChannel channel = FileChannel.open(
                 temporaryFile,
@@ -34,7 +49,6 @@ public final class DurableFiles {
             channel.force(true);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        Directories.sync(getParent(file));
     }
 
     private static void writeFully(FileChannel channel, byte[] content) throws IOException {

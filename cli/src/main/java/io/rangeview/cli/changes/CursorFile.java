@@ -38,7 +38,7 @@ final class CursorFile {
     }
 
     void savePosition(StreamPosition position) throws IOException {
-        DurableFiles.writeFile(path, position.formatText().getBytes(UTF_8));
+        DurableFiles.writeUserFile(path, position.formatText().getBytes(UTF_8));
         lastSaveNanos = System.nanoTime();
     }
 }

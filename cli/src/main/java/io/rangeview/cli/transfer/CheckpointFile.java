@@ -39,7 +39,7 @@ final class CheckpointFile {
     }
 
     void saveState(Object state) throws IOException {
-        DurableFiles.writeFile(path, Json.encode(state));
+        DurableFiles.writeUserFile(path, Json.encode(state));
         lastSaveNanos = System.nanoTime();
     }
 

@@ -6,6 +6,7 @@ import io.rangeview.storage.Directories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -102,12 +103,16 @@ public final class ExportOutput implements Closeable {
         return file != null;
     }
 
-    void publishFile() throws IOException {
+    void publishFile(PrintWriter log) throws IOException {
         stream.flush();
         if (file != null) {
             file.channel().force(false);
             Files.move(getPartialPath(file.target()), file.target(), StandardCopyOption.ATOMIC_MOVE);
-            Directories.sync(requireNonNull(file.target().toAbsolutePath().getParent()));
+            Path directory = requireNonNull(file.target().toAbsolutePath().getParent());
+            if (!Directories.trySync(directory)) {
+                log.println("warning: " + directory
+                        + " cannot be synced, so a power loss in the next seconds can undo the file's rename");
+            }
             file.checkpoint().deleteFile();
         }
     }

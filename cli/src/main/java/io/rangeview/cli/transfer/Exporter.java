@@ -123,7 +123,7 @@ public final class Exporter {
         if (!position.getDeferredTokens().isEmpty()) {
             runScan(prepareBaseScan(position.getDeferredTokens()), position, output, concurrency);
         }
-        output.publishFile();
+        output.publishFile(log);
         return position.getRowCount();
     }
 
