@@ -54,6 +54,13 @@ class RangeviewCommandTest {
             import --host HOST --table k.t --resume -                    | --resume needs a file
             import --host HOST --table k.t --decimal-separator x -       | a point or a comma
             export --host HOST --table k.t --concurrency 0 DIR/t.csv     | --concurrency must be from 1
+            export --host HOST --table k.t DIR/t.parquet                 | the extension .parquet names another format
+            export --host HOST --table k.t --spreadsheet DIR/T.XLSX      | the extension .xlsx names another format
+            export --host HOST --table k.t DIR/t.jsonl.gz                | export does not compress
+            export --host HOST --table k.t --format csv DIR/t.csv.zst    | export does not compress
+            export --host HOST --table k.t s3://lake/t.jsonl             | only backups support S3
+            import --host HOST --table k.t https://lake/t.csv            | only backups support S3
+            import --host HOST --table k.t --timestamp-format yyMMdd -   | the timestamp format must be
             status --host HOST --balanced                                | --balanced needs --wait-healthy
             help cluster begin                                           | unknown command
             status --host HOST --wait-healthy -1                         | --wait-healthy must be from 0

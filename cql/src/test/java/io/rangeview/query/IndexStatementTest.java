@@ -138,6 +138,15 @@ class IndexStatementTest {
                 .isEmpty();
     }
 
+    @Test
+    void advisesOneQueryForEachValueOfAnIndexedColumn() {
+        fixture.executeQuery("CREATE INDEX ON t (v)");
+
+        fixture.assertInvalid("SELECT p FROM t WHERE v IN (1, 2)", "send one query with = for each value");
+        fixture.assertInvalid("SELECT p FROM t WHERE v IN ?", "send one query with = for each value");
+        fixture.assertInvalid("SELECT p FROM t WHERE w IN (1, 2)", "w needs ALLOW FILTERING");
+    }
+
     private List<String> describeIndexes() {
         return fixture.selectRows("DESCRIBE TABLE t").stream()
                 .filter(row -> row.get(1).equals("index"))

@@ -76,6 +76,25 @@ class SyntaxTest {
         fixture.assertInvalid(text, "unsupported feature: " + feature);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE UNIQUE INDEX ON t (type)                             | unique constraints
+            CREATE TABLE u (a int PRIMARY KEY, b int UNIQUE)            | unique constraints
+            CREATE TABLE u (a int PRIMARY KEY, b int REFERENCES t)      | foreign keys
+            ALTER TABLE t RENAME TO u                                   | renaming a table
+            SELECT * FROM t WHERE key = 1 OR key = 2                    | OR; use IN
+            SELECT * FROM t WHERE (key = 1 OR key = 2)                  | OR; use IN
+            CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE a = 1 or b = 2 PRIMARY KEY (a, key) | OR; use IN
+            SELECT * FROM t JOIN u ON a = b                             | joins
+            SELECT * FROM t left join u ON a = b                        | joins
+            SELECT * FROM t WHERE key IN (SELECT a FROM u)              | subqueries
+            SELECT key FROM t GROUP BY key HAVING count(*) > 1          | HAVING
+            SELECT * FROM t LIMIT 10 OFFSET 20                          | OFFSET
+            """)
+    void namesUnsupportedSqlFeatureInItsSyntaxError(String text, String feature) {
+        assertRefused(() -> fixture.executeQuery(text), Kind.SYNTAX, "unsupported feature: " + feature);
+    }
+
     @Test
     void refusesStatementsBeyondLimits() {
         String select = "SELECT * FROM t WHERE key ";

@@ -89,7 +89,19 @@ public final class JobReports {
         if (job.isContinuous()) {
             return Quantities.formatBytes(job.scannedBytes()) + " to " + job.location();
         }
-        String phase = job.phaseCount() > 1 ? "phase " + (job.phase() + 1) + " of " + job.phaseCount() + ", " : "";
+        String phase = job.phaseCount() > 1
+                ? "phase " + (job.phase() + 1) + " of " + job.phaseCount() + describePhase(job) + ", "
+                : "";
         return phase + job.completedUnitCount() + " of " + job.totalUnitCount() + " units" + describeLastNode(job);
+    }
+
+    private static String describePhase(JobStatus job) {
+        List<String> names = switch (job.kind()) {
+            case "RESTORE" -> List.of("checking the backup", "loading rows", "publishing tables", "building views");
+            case "BACKUP" -> List.of("copying ranges", "copying their changes");
+            case "REPAIR" -> List.of("scanning base tables", "scanning views");
+            default -> List.of();
+        };
+        return job.phase() < names.size() ? " (" + names.get(job.phase()) + ")" : "";
     }
 }

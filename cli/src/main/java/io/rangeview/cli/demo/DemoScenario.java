@@ -221,6 +221,7 @@ final class DemoScenario {
         report.beginPhase("check", "compare the base table and both views with the client's record");
         FinalCheckResult result = workload.runFinalCheck();
         result.rowCountsByTable().forEach((table, rowCount) -> report.printDetail(table + ": " + rowCount + " rows"));
+        report.printDetail("a shipment whose driver is null has no row in the view by driver");
         report.endPhase();
         checkNoViolation();
         checkCondition(

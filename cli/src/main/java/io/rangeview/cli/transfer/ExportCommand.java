@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -17,6 +18,12 @@ import picocli.CommandLine.Option;
             "The file is replaced when the export is complete."
         })
 public final class ExportCommand extends TransferCommand {
+    private static final Set<String> COMPRESSED_EXTENSIONS =
+            Set.of("gz", "gzip", "tgz", "bz2", "xz", "zst", "zstd", "lz4", "snappy", "br", "zip", "7z", "tar");
+    private static final Set<String> FOREIGN_EXTENSIONS = Set.of(
+            "parquet", "pq", "orc", "avro", "arrow", "feather", "xlsx", "xlsm", "xlsb", "xls", "ods", "xml", "html",
+            "yaml", "yml", "sql", "cql", "sqlite", "db", "pdf");
+
     @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "The columns (default: all).")
     List<String> columnNames = new ArrayList<>();
 
@@ -54,6 +61,15 @@ public final class ExportCommand extends TransferCommand {
             throw createUsageError("--spreadsheet needs the format csv or tsv");
         }
         checkOptionRange("--concurrency", concurrency, 1, 256);
+        String extension = FileFormat.getExtension(file);
+        if (COMPRESSED_EXTENSIONS.contains(extension)) {
+            throw createUsageError(
+                    "export does not compress, so it writes no ." + extension + " file; pass - and use a pipe");
+        }
+        if (format == null && FOREIGN_EXTENSIONS.contains(extension)) {
+            throw createUsageError(
+                    "the extension ." + extension + " names another format; export writes .csv, .tsv and .jsonl");
+        }
     }
 
     @Override

@@ -13,11 +13,16 @@ public enum FileFormat {
 
     /** Returns {@link #CSV} for an unknown extension. */
     public static FileFormat inferFormat(Path file) {
-        String name = file.toString().toLowerCase(Locale.ROOT);
-        return switch (name.substring(name.lastIndexOf('.') + 1)) {
+        return switch (getExtension(file)) {
             case "jsonl", "ndjson", "json" -> JSONL;
             case "tsv" -> TSV;
             default -> CSV;
         };
+    }
+
+    /** Returns it in lower case, and empty if the name has none. */
+    static String getExtension(Path file) {
+        String name = String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+        return name.contains(".") ? name.substring(name.lastIndexOf('.') + 1) : "";
     }
 }

@@ -3,6 +3,7 @@ package io.rangeview.cli.transfer;
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.cli.console.Quantities;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -44,6 +45,10 @@ abstract class TransferCommand extends TableCommand {
         Duration retryTimeout = getRetryTimeout();
         if (isResumed && isStandardStream()) {
             throw createUsageError("--resume needs a file");
+        }
+        // Path has replaced the two slashes of a URL by one.
+        if (file.toString().matches("[A-Za-z][A-Za-z0-9+.-]+:/.*") && !Files.isDirectory(file.getName(0))) {
+            throw createUsageError("FILE must be a local path, because only backups support S3; pass - and use a pipe");
         }
         checkOptions();
         try (CqlSession session = connection.openCqlSession(REQUEST_TIMEOUT)) {

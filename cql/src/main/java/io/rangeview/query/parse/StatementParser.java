@@ -108,7 +108,11 @@ public final class StatementParser {
             }
             description += expectedTokens;
         }
-        return createSyntaxError(token, description);
+        String previousWord = tokens.get(Math.max(0, token.getTokenIndex() - 1)).getText();
+        String feature = UnsupportedFeatures.findSqlFeature(
+                previousWord.toUpperCase(Locale.ROOT), token.getText().toUpperCase(Locale.ROOT));
+        boolean namesFeature = feature != null && !mayHoldPassword(tokens);
+        return createSyntaxError(token, description + (namesFeature ? "; unsupported feature: " + feature : ""));
     }
 
     private static String describeToken(Token token, boolean isRedacted) {

@@ -37,6 +37,10 @@ final class FilteringCheck {
             hasLookup = true;
             areAllStorageAttached &=
                     matches.stream().anyMatch(match -> match.index().getIndex().isStorageAttached());
+        } else if (!matches.isEmpty()) {
+            throw QueryException.createInvalid("an index finds one value at a time, so instead of IN on "
+                    + relation.columnNames().getFirst()
+                    + ", send one query with = for each value. With ALLOW FILTERING, IN reads every candidate row");
         } else if (!IndexedFilter.isIndexedSlice(relation, table, indexes)) {
             throw createError(relation);
         }

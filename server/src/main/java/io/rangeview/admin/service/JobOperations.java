@@ -22,6 +22,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,6 +96,7 @@ final class JobOperations {
         JobSpecification specification = job.specification();
         BackupOptions backup = specification.backup();
         JobTotals totals = job.getTotals();
+        Collection<JobProgress> reports = listProgressReports(metadata, job);
         return new JobStatus(
                 job.id(),
                 job.getKind().name(),
@@ -105,12 +107,8 @@ final class JobOperations {
                 job.state().name(),
                 job.phase(),
                 job.getPhaseCount(),
-                job.progress().values().stream()
-                        .mapToLong(JobProgress::completedUnitCount)
-                        .sum(),
-                job.progress().values().stream()
-                        .mapToLong(JobProgress::totalUnitCount)
-                        .sum(),
+                reports.stream().mapToLong(JobProgress::completedUnitCount).sum(),
+                reports.stream().mapToLong(JobProgress::totalUnitCount).sum(),
                 totals.driftedBaseRanges(),
                 totals.driftedSegmentCount(),
                 totals.rebuiltRowCount(),
@@ -132,6 +130,20 @@ final class JobOperations {
                                 .plus(backup.restoreTimeMicros(), ChronoUnit.MICROS)
                                 .toString(),
                 JobNodes.listNodes(metadata, job, statuses));
+    }
+
+    /** The last phase of a restore only waits for the builds that it has caused, so it has their progress. */
+    private static Collection<JobProgress> listProgressReports(ClusterMetadata metadata, Job job) {
+        boolean awaitsBuilds = job.getKind() == JobKind.RESTORE
+                && !job.specification().isDryRun()
+                && !job.state().isTerminal()
+                && job.phase() == job.getPhaseCount() - 1;
+        return awaitsBuilds
+                ? metadata.jobs().stream()
+                        .filter(build -> build.getKind() == JobKind.BUILD && build.id() > job.id())
+                        .flatMap(build -> build.progress().values().stream())
+                        .toList()
+                : job.progress().values();
     }
 
     private static @Nullable String describeDifferences(Job restore, Schema schema) {
