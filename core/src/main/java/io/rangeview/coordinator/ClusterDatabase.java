@@ -182,6 +182,9 @@ public final class ClusterDatabase implements Database {
             return false;
         }
         counters.increment(Counters.Counter.OVERLOADED_REQUESTS);
+        for (ShardCoordinator coordinator : coordinators) {
+            coordinator.getLimiter(true).recordRefusal();
+        }
         return true;
     }
 

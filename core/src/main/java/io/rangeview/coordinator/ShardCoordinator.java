@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -43,6 +44,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * the attempt's node is unreachable     at once
  * the replica cannot serve              at once in the first round, then with exponential backoff
  * the range is overloaded               after a pause if the retry budget allows, otherwise the call fails
+ * and so is this node, for a new read   none: the call fails
  * the result needs a reservation        to the same replica, once {@link ReplyReservations} has granted it
  * no reply within the attempt timeout   once the retry budget allows
  * </pre>
@@ -172,9 +174,9 @@ public final class ShardCoordinator {
         dispatchWindow.recordLoopDelay(delayNanos, runtime.getNowNanos());
     }
 
-    /** Returns whether this shard refuses writes, or is about to. */
-    public boolean isNearWriteLimit() {
-        return writeLimiter.isNearLimit();
+    /** Call this after each load report. See {@link ConcurrencyLimiter#checkOverload}. */
+    public boolean checkWriteOverload(BooleanSupplier saturationTest) {
+        return writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest);
     }
 
     /** Any thread may call this. */
@@ -238,7 +240,9 @@ public final class ShardCoordinator {
 
     private void startCall(int range, Call.Operation operation, Call.Admission admission) {
         long deadlineNanos = runtime.getNowNanos() + requestTimeoutNanos;
-        int firstSlot = selector.chooseFirstSlot(range, operation, calls.getViewReadCount(range));
+        // In overload the other replicas have no time either, and would read their files.
+        int firstSlot = selector.chooseFirstSlot(
+                range, operation, readThrottle.isOverloaded() ? 0 : calls.getViewReadCount(range));
         Call call = new Call(
                 nextCallId++, range, operation, admission, deadlineNanos, firstSlot, selector.countSlots(operation));
         boolean hasRoom = calls.hasRoomFor(operation);
@@ -466,6 +470,11 @@ public final class ShardCoordinator {
             calls.removeCall(call);
             call.getOperation().fail(selector.describeCursorExpiry(call, retry.cause()));
         } else if (retry.cause().getCode() == RequestException.Code.FULL_DISK && !call.isOutcomeUnknown()) {
+            calls.abandonCall(call);
+        } else if (retry.cause().getKind() == RequestException.Kind.OVERLOADED
+                && !isWrite
+                && readThrottle.isOverloaded()
+                && call.getOperation().getSnapshotNodeId() == ShardRuntime.NO_NODE) {
             calls.abandonCall(call);
         } else if (retry.cause().getKind() == RequestException.Kind.OVERLOADED && (isWrite || !call.isInFirstRound())) {
             handleOverload(call);

@@ -81,7 +81,7 @@ public final class CostScheduler {
      * Adjusts the reads' rate. Call it about ten times a second.
      *
      * @param writeDelayNanos for how long writes wait for this shard's loop and workers, without the log's sync and other nodes
-     * @param areWritesRefused whether this shard's coordinator is at its limit of writes
+     * @param areWritesRefused whether this shard refuses many writes while the CPUs are saturated
      */
     public void handleTick(long writeDelayNanos, boolean areWritesRefused) {
         long nowNanos = clock.getMonotonicNanos();
@@ -91,7 +91,8 @@ public final class CostScheduler {
         lastRefusalNanos = areWritesRefused ? nowNanos : lastRefusalNanos;
         writeRate += (tickWriteCost / tickNanos - writeRate) * RATE_SMOOTHING;
         double readRate = Math.max(0, tickReadCost) / tickNanos;
-        boolean areWritesDelayed = writeDelayNanos >= ServiceLimits.WRITE_LATENCY_NANOS && hasRecentWrites();
+        boolean areWritesDelayed =
+                (hasRecentRefusals() || writeDelayNanos >= ServiceLimits.WRITE_LATENCY_NANOS) && hasRecentWrites();
         // One sample also shows a pause of the process.
         if (areWritesDelayed && (wereWritesDelayed || isLimitingReads())) {
             readRateLimit = Math.max(computeGuaranteedRate(), DECREASE_FACTOR * Math.min(readRateLimit, readRate));

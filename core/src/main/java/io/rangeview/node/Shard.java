@@ -35,6 +35,7 @@ import io.rangeview.repair.digest.DigestClient;
 import io.rangeview.repair.digest.DigestServer;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.RaftHost;
+import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Table;
@@ -96,6 +97,7 @@ final class Shard {
     private final ApplyBacklog applyBacklog;
     private final ViewLagMeter lagMeter;
     private final CostScheduler costScheduler;
+    private final CpuMeter cpuMeter;
     private final NodeHealth health;
     private final SiteDistances distances;
     private final FeedSource feedSource;
@@ -158,6 +160,7 @@ final class Shard {
                 maintenanceBudget.paceRead(MaintenancePriority.RESTORE, byteCount, entryCount, next));
         ViewGate gate = shared.gate();
         this.applyBacklog = new ApplyBacklog(runtime);
+        this.cpuMeter = environment.cpuMeter();
         this.costScheduler = new CostScheduler(runtime.clock());
         this.lagMeter = new ViewLagMeter(runtime, this::sampleGate);
         transport.addPeerListener((_, isReachable) -> {
@@ -502,7 +505,7 @@ final class Shard {
         coordinator.adjustWriteLimit();
         costScheduler.handleTick(
                 Math.max(queueLagNanos, health.getLoopDelayMeter().getLocalDelayNanos()),
-                coordinator.isNearWriteLimit());
+                coordinator.checkWriteOverload(cpuMeter::isSaturated));
     }
 
     private @Nullable BaseReplica findReplica(int range) {

@@ -4,6 +4,7 @@ import com.datastax.oss.protocol.internal.Compressor;
 import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.FrameCodec;
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ResultKind;
@@ -18,13 +19,14 @@ import io.rangeview.protocol.codec.ResultMetadata;
 import io.rangeview.query.api.PreparedStatement;
 import io.rangeview.query.api.QueryResult;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes response frames. VOID and ROWS, the hot path, go straight into the connection's buffer; the rest use the
+ * Encodes response frames. VOID, ROWS and {@code Overloaded}, the hot path, go straight into the connection's buffer; the rest use the
  * library's codecs. Thread-safe.
  *
  * <p>ROWS always has its column metadata, even if the request says to skip it. A prepared id can outlast a change of
@@ -66,7 +68,16 @@ final class ResponseEncoder {
     }
 
     void writeVoid(int streamId, ResponseQueue queue) {
-        writeResultHeader(streamId, 0, Integer.BYTES, queue.getOpenBuffer()).writeInt(ResultKind.VOID);
+        writeHeader(Opcode.RESULT, streamId, 0, Integer.BYTES, queue.getOpenBuffer())
+                .writeInt(ResultKind.VOID);
+    }
+
+    void writeOverloaded(int streamId, String message, ResponseQueue queue) {
+        byte[] text = message.getBytes(StandardCharsets.UTF_8);
+        writeHeader(Opcode.ERROR, streamId, 0, Integer.BYTES + Short.BYTES + text.length, queue.getOpenBuffer())
+                .writeInt(ErrorCode.OVERLOADED)
+                .writeShort(text.length)
+                .writeBytes(text);
     }
 
     /** Leaves {@code queue} without a partial frame if it throws. */
@@ -97,7 +108,7 @@ final class ResponseEncoder {
         int frameOffset = buffer.writerIndex();
         try {
             int flags = (hasWarnings ? FrameFlag.WARNING : 0) | (traceId == null ? 0 : FrameFlag.TRACING);
-            writeResultHeader(streamId, flags, 0, buffer);
+            writeHeader(Opcode.RESULT, streamId, flags, 0, buffer);
             if (traceId != null) {
                 primitives.writeUuid(traceId, buffer);
             }
@@ -127,11 +138,11 @@ final class ResponseEncoder {
         return byteCount;
     }
 
-    private ByteBuf writeResultHeader(int streamId, int flags, int bodyLength, ByteBuf buffer) {
+    private ByteBuf writeHeader(int opcode, int streamId, int flags, int bodyLength, ByteBuf buffer) {
         return buffer.writeByte(FrameHeader.RESPONSE_BIT | version)
                 .writeByte(flags)
                 .writeShort(streamId)
-                .writeByte(Opcode.RESULT)
+                .writeByte(opcode)
                 .writeInt(bodyLength);
     }
 }

@@ -44,6 +44,10 @@ final class ResponseWriter {
             errors.countError(error.code);
             if (error.code == ErrorCode.OVERLOADED) {
                 memory.handleOverload();
+                if (traceId == null) {
+                    format.getEncoder().writeOverloaded(streamId, error.message, queue);
+                    return;
+                }
             }
         }
         writeFrame(streamId, traceId, message, List.of());

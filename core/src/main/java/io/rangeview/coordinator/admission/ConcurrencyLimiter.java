@@ -2,6 +2,8 @@ package io.rangeview.coordinator.admission;
 
 import io.rangeview.flow.ServiceLimits;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits one shard's unfinished reads, its writes, or its writes to one node, to what can finish well within the request
@@ -11,7 +13,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * queueing, and the limit becomes the number that finished per target latency. An election or one slow node delays only
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
- *  <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
+ *  <p>While a large part of the requests is refused and the CPUs are saturated, a long queue saves no request, but each young collection copies it. The
+ * limit is then what finishes in 100 ms. The usual target returns periodically, because a closed loop between the two would be refused for good.
+ *
+ * <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
  */
 public final class ConcurrencyLimiter {
     private static final long WINDOW_NANOS = ServiceLimits.MAX_QUEUE_DELAY_NANOS;
@@ -22,7 +27,9 @@ public final class ConcurrencyLimiter {
 
     private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
     private static final double THROTTLING_FACTOR = 0.9;
-    private static final double NEAR_LIMIT_FACTOR = 0.9;
+    private static final int SUCCESSES_PER_REFUSAL_IN_OVERLOAD = 4;
+    private static final long OVERLOAD_LATENCY_NANOS = 2 * ServiceLimits.READ_LATENCY_NANOS;
+    private static final long SHORT_QUEUE_PERIOD_NANOS = ServiceLimits.MAX_VIEW_LAG_NANOS;
 
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
     private static final double GROWTH_PER_WINDOW = 1.125;
@@ -33,7 +40,12 @@ public final class ConcurrencyLimiter {
     private final int minThrottledLimit;
     private final int burstLimit;
     private final AtomicInteger permitCount = new AtomicInteger();
+    private final LongAdder refusalCount = new LongAdder();
     private volatile int limit;
+    private boolean isShedding;
+    private boolean areCpusSaturated;
+    private boolean isQueueShortened;
+    private long shorteningNanos;
     private long transitNanos;
     private long windowStartNanos;
     private int successCount;
@@ -75,7 +87,13 @@ public final class ConcurrencyLimiter {
             return true;
         }
         releasePermits(count);
+        recordRefusal();
         return false;
+    }
+
+    /** Counts a request that was refused without asking for permits. Any thread may call it. */
+    public void recordRefusal() {
+        refusalCount.increment();
     }
 
     public void releasePermits(int count) {
@@ -91,9 +109,11 @@ public final class ConcurrencyLimiter {
         return permitCount.get() >= limit;
     }
 
-    /** As {@link #isAtLimit}, but also true while the permits of the last answers await the next requests. */
-    public boolean isNearLimit() {
-        return permitCount.get() >= limit * NEAR_LIMIT_FACTOR;
+    /** Returns whether a large part of the requests is refused while the CPUs are saturated. {@code saturationTest} runs only after such refusals. */
+    public boolean checkOverload(long nowNanos, BooleanSupplier saturationTest) {
+        areCpusSaturated =
+                isShedding && nowNanos - windowStartNanos < MAX_BACKLOG_NANOS && saturationTest.getAsBoolean();
+        return areCpusSaturated;
     }
 
     public int getPermitCount() {
@@ -123,6 +143,21 @@ public final class ConcurrencyLimiter {
         return limit;
     }
 
+    private void shortenQueueInOverload(long nowNanos) {
+        if (isQueueShortened && nowNanos - shorteningNanos >= SHORT_QUEUE_PERIOD_NANOS) {
+            isQueueShortened = false;
+            limit = Math.max(limit, countPeakSuccesses(targetLatencyNanos));
+        } else if (isShedding && areCpusSaturated) {
+            shorteningNanos = isQueueShortened ? shorteningNanos : nowNanos;
+            isQueueShortened = true;
+            limit = Math.min(limit, Math.max(minLimit, countPeakSuccesses(OVERLOAD_LATENCY_NANOS)));
+        }
+    }
+
+    private int countPeakSuccesses(long latencyNanos) {
+        return (int) (peakSuccessesPerNano * (latencyNanos + transitNanos));
+    }
+
     private void finishWindow(long nowNanos) {
         double successesPerNano = (double) successCount / (nowNanos - windowStartNanos);
         peakSuccessesPerNano = Math.max(successesPerNano, peakSuccessesPerNano * PEAK_RATE_DECAY_PER_WINDOW);
@@ -130,6 +165,8 @@ public final class ConcurrencyLimiter {
                 ? Math.min(limit, successesPerNano * (targetLatencyNanos + transitNanos))
                 : Math.min(limit * GROWTH_PER_WINDOW, Math.max(burstLimit, peakSuccessesPerNano * MAX_BACKLOG_NANOS));
         limit = (int) Math.ceil(Math.max(Math.min(minLimit, limit * GROWTH_PER_WINDOW), newLimit));
+        isShedding = refusalCount.sumThenReset() * SUCCESSES_PER_REFUSAL_IN_OVERLOAD > successCount;
+        shortenQueueInOverload(nowNanos);
         windowStartNanos = nowNanos;
         successCount = 0;
         minLatencyNanos = Long.MAX_VALUE;

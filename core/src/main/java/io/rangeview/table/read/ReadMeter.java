@@ -11,10 +11,14 @@ final class ReadMeter {
     static final int MAX_SHORT_READ_RECORDS = 8192;
 
     private static final long RECORD_COST = 500;
+    /** A record that the store reads from its files. */
+    private static final long UNCACHED_RECORD_COST = 1500;
+
     private static final long LOAD_COST = 10_000;
     private static final long RESULT_BYTES_PER_COST = 2;
 
     private final Listener listener;
+    private long recordCost = RECORD_COST;
     private int recordCount;
     private int loadCount;
     private long resultBytes;
@@ -38,6 +42,10 @@ final class ReadMeter {
 
     ReadMeter(Listener listener) {
         this.listener = listener;
+    }
+
+    void markUncached() {
+        recordCost = UNCACHED_RECORD_COST;
     }
 
     void countRecord() {
@@ -64,6 +72,6 @@ final class ReadMeter {
     }
 
     long computeCost() {
-        return READ_COST + recordCount * RECORD_COST + loadCount * LOAD_COST + resultBytes / RESULT_BYTES_PER_COST;
+        return READ_COST + recordCount * recordCost + loadCount * LOAD_COST + resultBytes / RESULT_BYTES_PER_COST;
     }
 }

@@ -156,6 +156,11 @@ public final class ReadThrottle {
             return countResult(result);
         }
 
+        /** Notes that the task's snapshot bypasses the store's cache. */
+        public void markUncached() {
+            meter.markUncached();
+        }
+
         /** Counts {@code result} until the task's callback runs, and returns it. */
         public ReadResult countResult(ReadResult result) {
             resultBytes = result.rows().length;
@@ -364,6 +369,11 @@ public final class ReadThrottle {
     /** As {@link #createRead}, for a read that queues with the scans. */
     public Read createScanRead(long deadlineNanos, Consumer<Reply> refusalCallback) {
         return new Read(scanQueue, NO_HASH, true, false, deadlineNanos, refusalCallback);
+    }
+
+    /** See {@link CostScheduler#isOverloaded}. */
+    public boolean isOverloaded() {
+        return scheduler.isOverloaded();
     }
 
     /** Any thread may call this. */

@@ -186,7 +186,11 @@ final class ViewSnapshotReader {
             }
             long provenSeconds = requirement.computeProvenSeconds(status);
             ViewGenerations generations = gate.getGenerations(viewId);
-            StoreSnapshot snapshot = shouldUseCache(requirement) ? store.openCachingSnapshot() : store.openSnapshot();
+            boolean usesCache = shouldUseCache(requirement);
+            if (!usesCache) {
+                read.markUncached();
+            }
+            StoreSnapshot snapshot = usesCache ? store.openCachingSnapshot() : store.openSnapshot();
             ViewSnapshot retainedSnapshot = null;
             try {
                 if (gate.getCloseCount() == closeCount) {

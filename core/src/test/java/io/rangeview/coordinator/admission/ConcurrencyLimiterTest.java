@@ -10,6 +10,7 @@ final class ConcurrencyLimiterTest {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ConcurrencyLimiter limiter = ConcurrencyLimiter.createForWrites(1, 0);
+    private long nowNanos;
 
     @Test
     void doesNotCountTheTransitBetweenSitesAsQueueing() {
@@ -42,6 +43,42 @@ final class ConcurrencyLimiterTest {
     void keepsTheMinimumWhenOnlyLatencyIsHigh() {
         limiter.recordLatency(1, 0, 4 * WINDOW_NANOS);
         assertThat(measureLimit()).isEqualTo(512);
+    }
+
+    @Test
+    void shortensItsQueueOnlyWhileItRefusesMuchAndTheCpusAreSaturated() {
+        runWindows(8, 100, true);
+        assertThat(limiter.getLimit()).isGreaterThanOrEqualTo(4096);
+
+        runWindows(8, 5000, false);
+        assertThat(limiter.getLimit()).isGreaterThanOrEqualTo(4096);
+
+        runWindows(2, 5000, true);
+        assertThat(limiter.getLimit()).isBetween(999, 1000);
+    }
+
+    @Test
+    void admitsAClosedLoopAgainThatTheShortQueueRefuses() {
+        runWindows(2, 5000, true);
+        assertThat(limiter.getLimit()).isLessThan(2000);
+
+        for (int window = 0; window < 60; window++) {
+            runWindows(1, limiter.getLimit() < 2000 ? 5000 : 0, true);
+        }
+
+        assertThat(limiter.getLimit()).isGreaterThan(2000);
+    }
+
+    /** In each, 10,000 requests a second succeed at once. */
+    private void runWindows(int windowCount, int refusalCount, boolean areCpusSaturated) {
+        for (int window = 0; window < windowCount; window++) {
+            var _ = limiter.checkOverload(nowNanos, () -> areCpusSaturated);
+            nowNanos += WINDOW_NANOS;
+            for (int index = 0; index < refusalCount; index++) {
+                limiter.recordRefusal();
+            }
+            limiter.recordLatency(2500, nowNanos, nowNanos);
+        }
     }
 
     private int measureLimit() {
