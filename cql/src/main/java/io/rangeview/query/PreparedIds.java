@@ -1,6 +1,8 @@
 package io.rangeview.query;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Sha256;
 import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.plan.Plan;
@@ -12,8 +14,6 @@ import io.rangeview.schema.TupleType;
 import io.rangeview.schema.UserType;
 import io.rangeview.schema.Values;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -69,7 +69,9 @@ final class PreparedIds {
     }
 
     static @Nullable UUID findTextHash(byte[] id) {
-        return id.length < TEXT_HASH_BYTES ? null : Values.decodeUuid(Arrays.copyOf(id, TEXT_HASH_BYTES));
+        return id.length < TEXT_HASH_BYTES
+                ? null
+                : new UUID(ByteReader.getLong(id, 0), ByteReader.getLong(id, Long.BYTES));
     }
 
     byte[] getId(boolean readsResultMetadata) {
@@ -132,10 +134,6 @@ final class PreparedIds {
     }
 
     private static byte[] computeHash(byte[] bytes, int length) {
-        try {
-            return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(bytes), length);
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK does not provide SHA-256", exception);
-        }
+        return Arrays.copyOf(Sha256.computeDigest(bytes), length);
     }
 }

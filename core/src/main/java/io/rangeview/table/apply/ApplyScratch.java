@@ -14,6 +14,7 @@ public final class ApplyScratch {
     final RowScratch rows;
     final ReadSet reads = new ReadSet();
     final WriteSet writes = new WriteSet();
+    private final WriteSet outputWrites = new WriteSet();
     final DeltaCollector deltas = new DeltaCollector(idleBudget);
 
     private ApplyScratch(RowScratch rows) {
@@ -32,6 +33,11 @@ public final class ApplyScratch {
     /** Returns a read set whose decoded entries the next batch reuses. The end of that batch clears it. */
     public ReadSet getReadSet() {
         return reads;
+    }
+
+    /** Returns a write set in which the caller may collect the writes of its batches. The caller also clears it. */
+    public WriteSet getOutputWrites() {
+        return outputWrites;
     }
 
     /** Releases what the last batch has left, also if that has failed. */

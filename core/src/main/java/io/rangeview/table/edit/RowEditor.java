@@ -212,8 +212,8 @@ public final class RowEditor implements ValueLoader {
         }
         editedValueCount = largeValues.size();
         if (cells.hasTombstone()) {
-            cells.removeCells(index -> cells.getKind(index) == Cell.Kind.TOMBSTONE
-                    && cells.getStamp(index).isExpired(leaderTimeMicros));
+            cells.removeCells(
+                    index -> cells.isTombstone(index) && cells.getStamp(index).isExpired(leaderTimeMicros));
         }
         if (liveness == null && !cells.hasValue()) {
             cells.removeCells(index -> cells.getKind(index) == Cell.Kind.KEY);
@@ -269,10 +269,10 @@ public final class RowEditor implements ValueLoader {
 
     private void expireValues() {
         for (int index = 0; oldRow.expiry() != null && index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (!cell.isValue() || !cell.stamp().isExpired(leaderTimeMicros)) {
+            if (cells.isTombstone(index) || !cells.getStamp(index).isExpired(leaderTimeMicros)) {
                 continue;
             }
+            Cell cell = cells.get(index);
             if (cell.elementStamps() == null) {
                 cells.putCell(Cell.ofTombstone(cell.columnId(), cell.stamp().toExpiryTombstone()));
             } else {
@@ -327,7 +327,7 @@ public final class RowEditor implements ValueLoader {
     }
 
     private byte @Nullable [] findValue(int index) {
-        return cells.getKind(index) == Cell.Kind.TOMBSTONE ? null : cells.loadValue(index, this);
+        return cells.isTombstone(index) ? null : cells.loadValue(index, this);
     }
 
     /** A counter table has no other element updates. */

@@ -258,13 +258,15 @@ final class ApplyScheduler {
     private TaskResult applyWork(List<Work> works, ApplyScratch scratch) {
         try (LargeEntryPermits.Permit permit = largeEntryPermits.createPermit()) {
             return applyWork(works, permit, scratch);
+        } finally {
+            scratch.getOutputWrites().clearOperations();
         }
     }
 
     /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
     private TaskResult applyWork(List<Work> works, LargeEntryPermits.Permit permit, ApplyScratch scratch) {
         prefetchRows(works);
-        WriteSet writes = new WriteSet();
+        WriteSet writes = scratch.getOutputWrites();
         List<AppliedWork> appliedWorks = new ArrayList<>(works.size());
         int appliedCount = 0;
         long byteCount = 0;
@@ -278,7 +280,7 @@ final class ApplyScheduler {
                 List<AppliedWork> storedWorks = List.copyOf(appliedWorks);
                 runtime.loop().execute(() -> storedWorks.forEach(this::finishWork));
                 byteCount += writes.getByteCount();
-                writes = new WriteSet();
+                writes.clearOperations();
                 appliedWorks.clear();
                 lastAnswerNanos = runtime.getNowNanos();
             }

@@ -63,8 +63,8 @@ public record BaseRow(
             return getFirstExpirySeconds();
         }
         long purgeSeconds = 0;
-        for (Cell tombstone : cells) {
-            purgeSeconds = Math.max(purgeSeconds, tombstone.stamp().expiresAtSeconds());
+        for (int index = 0; index < cells.size(); index++) {
+            purgeSeconds = Math.max(purgeSeconds, cells.getStamp(index).expiresAtSeconds());
         }
         return purgeSeconds;
     }
@@ -121,7 +121,7 @@ public record BaseRow(
         }
         writer.writeVarLong(cells.getTombstoneCount());
         for (int index = 0; cells.hasTombstone() && index < cells.size(); index++) {
-            if (cells.getKind(index) == Cell.Kind.TOMBSTONE) {
+            if (cells.isTombstone(index)) {
                 cells.writeStamp(index, stamps, writer.writeVarLong(cells.getColumnId(index)));
             }
         }
@@ -192,7 +192,7 @@ public record BaseRow(
     }
 
     private static void markIfLive(RowImage image, int index, BitSet columnIds) {
-        if (image.getKind(index) != Cell.Kind.TOMBSTONE) {
+        if (!image.isTombstone(index)) {
             columnIds.set(image.getColumnId(index));
         }
     }

@@ -34,6 +34,10 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     private static final int PAYLOAD_LENGTH = 4;
     private static final int STAMP_OFFSET = 5;
     private static final Cell.Kind[] KINDS = Cell.Kind.values();
+
+    @SuppressWarnings("EnumOrdinal")
+    private static final int TOMBSTONE_ORDINAL = Cell.Kind.TOMBSTONE.ordinal();
+
     private static final byte[] NO_RECORD = {};
     private static final Cell[] NO_CELLS = {};
 
@@ -115,7 +119,7 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     /** As {@link #findIndex}, but negative for a tombstone too. */
     public int findLiveIndex(int columnId) {
         int index = findIndex(columnId);
-        return index >= 0 && getKind(index) == Cell.Kind.TOMBSTONE ? -1 : index;
+        return index >= 0 && isTombstone(index) ? -1 : index;
     }
 
     public int getColumnId(int index) {
@@ -124,6 +128,10 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
 
     public Cell.Kind getKind(int index) {
         return KINDS[table[index * FIELD_COUNT + KIND]];
+    }
+
+    public boolean isTombstone(int index) {
+        return table[index * FIELD_COUNT + KIND] == TOMBSTONE_ORDINAL;
     }
 
     public Stamp getStamp(int index) {
@@ -234,25 +242,39 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         if (table[index * FIELD_COUNT + KIND] != other.table[otherIndex * FIELD_COUNT + KIND]) {
             return false;
         }
+        int startOffset = table[index * FIELD_COUNT + START_OFFSET];
+        if (record == other.record
+                && startOffset >= 0
+                && startOffset == other.table[otherIndex * FIELD_COUNT + START_OFFSET]) {
+            return true;
+        }
         byte[] array = getPayloadArray(index);
         byte[] otherArray = other.getPayloadArray(otherIndex);
         int offset = getPayloadOffset(index);
         int otherOffset = other.getPayloadOffset(otherIndex);
         int length = getPayloadLength(index);
         return length == other.getPayloadLength(otherIndex)
-                && ((array == otherArray && offset == otherOffset)
-                        || Arrays.equals(
-                                array, offset, offset + length, otherArray, otherOffset, otherOffset + length));
+                && Arrays.equals(array, offset, offset + length, otherArray, otherOffset, otherOffset + length);
     }
 
-    /** Appends the live cell at {@code cellReader}, which reads this image's record. It is a key cell if {@code isKey}. */
+    /** Appends the live cell at {@code cellReader}, which reads this image's record. The table must have room. It is a key cell if {@code isKey}. */
     void readCell(ByteReader cellReader, boolean isKey, int stampOffset) {
         int startOffset = cellReader.getPosition();
         int columnId = cellReader.readVarInt();
         int cellHeader = cellReader.readVarInt();
         Cell.Kind kind = CellSection.checkKind(columnId, cellHeader);
         int length = CellSection.getPayloadLength(cellHeader);
-        appendCell(columnId, isKey ? Cell.Kind.KEY : kind, startOffset, cellReader.skip(length), length, stampOffset);
+        int payloadOffset = cellReader.skip(length);
+        if (kind != Cell.Kind.INLINE || isKey) {
+            appendCell(columnId, isKey ? Cell.Kind.KEY : kind, startOffset, payloadOffset, length, stampOffset);
+            return;
+        }
+        // Nearly all cells are of this kind, and the general sums cost more than their decoding.
+        setFields(cellCount++, columnId, kind, startOffset, payloadOffset, length, stampOffset);
+        encodedBytes += payloadOffset + length - startOffset;
+        valueBytes += length;
+        valueCount++;
+        expiringValueCount += stampOffset != NO_STAMP && Stamp.hasExpiryAt(record, stampOffset) ? 1 : 0;
     }
 
     /** Appends a tombstone whose stamp is in the record. {@link #mergeTombstones} must follow. */
@@ -363,7 +385,7 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     }
 
     private boolean isSelected(int index, @Nullable BitSet columnIds) {
-        return getKind(index) != Cell.Kind.TOMBSTONE && (columnIds == null || columnIds.get(getColumnId(index)));
+        return !isTombstone(index) && (columnIds == null || columnIds.get(getColumnId(index)));
     }
 
     private @Nullable Cell findCellObject(int index) {

@@ -29,11 +29,17 @@ final class StampWriter {
 
     private int stampCount;
 
+    /** The offset of the previous stamp if that was a stored one, and its number. The cells of one write mostly follow each other. */
+    private int lastOffset = RowImage.NO_STAMP;
+
+    private int lastNumber;
+
     /** In a record with many stamps, the low bits of their times. Most are unique, and this saves their search. */
     private @Nullable BitSet timeFilter;
 
     void clearStamps() {
         stampCount = 0;
+        lastOffset = RowImage.NO_STAMP;
         timeFilter = null;
     }
 
@@ -41,17 +47,24 @@ final class StampWriter {
         if (stamp == null) {
             writer.writeByte(0);
         } else {
+            lastOffset = RowImage.NO_STAMP;
             writeStamp(stamp.micros(), stamp.origin(), stamp.expiresAtSeconds(), stamp.isOfCurrentWrite(), writer);
         }
     }
 
-    /** Writes the stamp whose encoding {@code record} has at {@code offset}. */
+    /** Writes the stamp at {@code offset} of {@code record}, which must be the same in all calls for one encoding. */
     void writeStoredStamp(byte[] record, int offset, ByteWriter writer) {
-        Stamp stamp = Stamp.readAt(record, offset); // The compiler removes this object.
-        writeStamp(stamp.micros(), stamp.origin(), stamp.expiresAtSeconds(), false, writer);
+        if (offset == lastOffset) {
+            writer.writeVarLong(lastNumber);
+            return;
+        }
+        Stamp stamp = Stamp.readAt(record, offset);
+        lastNumber = writeStamp(stamp.micros(), stamp.origin(), stamp.expiresAtSeconds(), false, writer);
+        lastOffset = offset;
     }
 
-    private void writeStamp(long micros, long origin, long expirySeconds, boolean isOfCurrentWrite, ByteWriter writer) {
+    /** Returns the number of the stamp. */
+    private int writeStamp(long micros, long origin, long expirySeconds, boolean isOfCurrentWrite, ByteWriter writer) {
         long currentFlag = isOfCurrentWrite ? 1 : 0;
         boolean isNew = timeFilter != null && !timeFilter.get(getFilterIndex(micros));
         int lowestIndex = isNew ? stampCount : Math.max(0, stampCount - MAX_SEARCHED_STAMPS);
@@ -62,7 +75,7 @@ final class StampWriter {
                     && recentStamps[offset + EXPIRY] == expirySeconds
                     && recentStamps[offset + IS_OF_CURRENT_WRITE] == currentFlag) {
                 writer.writeVarLong(index + 1L);
-                return;
+                return index + 1;
             }
         }
         int offset = getOffset(stampCount++);
@@ -77,6 +90,7 @@ final class StampWriter {
             addToFilter(micros);
         }
         Stamp.writeFields(micros, origin, expirySeconds, writer.writeVarLong(stampCount));
+        return stampCount;
     }
 
     private void addToFilter(long micros) {

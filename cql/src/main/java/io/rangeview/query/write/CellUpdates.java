@@ -63,6 +63,9 @@ record CellUpdates(List<CellUpdate> updates) {
 
     /** Replaces each assignment of a multi-cell user type literal that has an unset field by one for each field. */
     private List<CellUpdate> splitPartlyUnsetValues(Scope scope) {
+        if (!hasNullDefault()) {
+            return updates;
+        }
         List<CellUpdate> splitUpdates = new ArrayList<>(updates.size());
         for (CellUpdate update : updates) {
             if (update.value() instanceof Term.NullDefault(Term.Compound(UserType type, List<Term> fields), byte[] _)
@@ -81,6 +84,15 @@ record CellUpdates(List<CellUpdate> updates) {
             }
         }
         return splitUpdates;
+    }
+
+    private boolean hasNullDefault() {
+        for (int index = 0; index < updates.size(); index++) {
+            if (updates.get(index).value() instanceof Term.NullDefault) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void appendElementUpdate(

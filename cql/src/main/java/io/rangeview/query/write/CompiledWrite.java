@@ -53,6 +53,11 @@ record CompiledWrite(
         return rowUpdates.hasIncrements() || staticUpdates.hasIncrements();
     }
 
+    /** Returns whether each column of the partition key equals a bind marker, so that no function generates it. */
+    boolean hasBoundPartitionKey() {
+        return json == null && !restrictions.getPartitionKeyIndexes().isEmpty();
+    }
+
     List<Mutation> evaluateMutations(Scope boundScope) {
         Scope scope = json == null ? boundScope : json.decodeRow(boundScope);
         List<List<byte[]>> partitionKeys = restrictions.evaluatePartitionKeys(scope);

@@ -15,7 +15,8 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.ResendHash;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Schema;
-import java.util.HashMap;
+import io.rangeview.schema.Table;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +37,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A claim is a write without operations. It records a hash, and times out if the range knows the hash already. A request
  * needs one if its attempts write to different partitions, and if it is refused before any range has seen its hashes.
  */
-record ResendGuard(
-        Execution execution,
-        List<CompiledWrite> statements,
-        IntFunction<Scope> scopes,
-        Map<Integer, String> tableNamesById) {
+final class ResendGuard {
+    private final Execution execution;
+    private final List<CompiledWrite> statements;
+    private final IntFunction<Scope> scopes;
+
+    /** Null until a batch needs it. */
+    private @Nullable Map<Integer, String> tableNamesById;
+
     ResendGuard(Execution execution, List<CompiledWrite> statements, IntFunction<Scope> scopes) {
-        this(execution, statements, scopes, new HashMap<>());
-        statements.forEach(statement -> tableNamesById.computeIfAbsent(
-                statement.table().id(), _ -> statement.table().getQualifiedName()));
+        this.execution = execution;
+        this.statements = statements;
+        this.scopes = scopes;
     }
 
     /** Passes the {@code writes} of the statements to {@code sender}, with hashes if the driver resends. */
@@ -53,7 +57,7 @@ record ResendGuard(
         RequestOrigin origin = execution.client().origin();
         return origin.attempt() == null || origin.fencedTableNames().isEmpty()
                 ? sendHashedWrites(plannedWrites, sender)
-                : TruncationFence.commitFences(execution, origin.attempt(), tableNamesById.keySet())
+                : TruncationFence.commitFences(execution, origin.attempt(), listTableIds())
                         .thenCompose(_ -> sendHashedWrites(plannedWrites, sender));
     }
 
@@ -65,7 +69,7 @@ record ResendGuard(
         }
         List<PartitionWrite> hashedWrites = addResendHashes(writes);
         PartitionWrite claim = findClaimOfGeneratedKey(hashedWrites);
-        if (statements.stream().anyMatch(CompiledWrite::hasIncrements)) {
+        if (hasIncrements()) {
             return sendIncrements(writes, claim, sender);
         }
         CompletableFuture<QueryResult> result = claim == null
@@ -114,9 +118,20 @@ record ResendGuard(
     }
 
     private List<PartitionWrite> addResendHashes(List<PartitionWrite> writes) {
-        return writes.stream()
-                .map(write -> write.withResendHash(computeHash(write.tableId(), write.partitionKey())))
-                .toList();
+        List<PartitionWrite> hashedWrites = new ArrayList<>(writes.size());
+        for (PartitionWrite write : writes) {
+            hashedWrites.add(write.withResendHash(computeHash(write.tableId(), write.partitionKey())));
+        }
+        return hashedWrites;
+    }
+
+    private boolean hasIncrements() {
+        for (int index = 0; index < statements.size(); index++) {
+            if (statements.get(index).hasIncrements()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<PartitionWrite> markDoubtful(List<PartitionWrite> writes) {
@@ -136,7 +151,7 @@ record ResendGuard(
             return false;
         }
         Schema schema = execution.database().getMetadata().schema();
-        return tableNamesById.keySet().stream()
+        return listTableIds().stream()
                 .anyMatch(tableId -> earlierSchema.findTable(tableId) == null
                         || schema.isPlanStale(tableId, earlierSchema.version()));
     }
@@ -165,6 +180,9 @@ record ResendGuard(
      * statement has when the request alone determines the time and the random numbers.
      */
     private @Nullable PartitionWrite findClaimOfGeneratedKey(List<PartitionWrite> hashedWrites) {
+        if (statements.size() == 1 && statements.getFirst().hasBoundPartitionKey()) {
+            return null;
+        }
         Set<Long> hashes = hashedWrites.stream().map(PartitionWrite::resendHash).collect(Collectors.toSet());
         ValueGenerator generator = new ValueGenerator(
                 () -> OptionalLong.of(execution.options().timestampMicros()), new SplittableRandom(getRequestHash()));
@@ -208,7 +226,19 @@ record ResendGuard(
 
     /** Unlike its id, the name of a table outlasts a {@code TRUNCATE} between two attempts. */
     private String getTableName(int tableId) {
+        if (statements.size() == 1) {
+            return statements.getFirst().table().getQualifiedName();
+        }
+        if (tableNamesById == null) {
+            tableNamesById = statements.stream()
+                    .map(CompiledWrite::table)
+                    .collect(Collectors.toMap(Table::id, Table::getQualifiedName, (name, _) -> name));
+        }
         return Objects.requireNonNull(tableNamesById.get(tableId));
+    }
+
+    private Set<Integer> listTableIds() {
+        return statements.stream().map(statement -> statement.table().id()).collect(Collectors.toSet());
     }
 
     private long getRequestHash() {
