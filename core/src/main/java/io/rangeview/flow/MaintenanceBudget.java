@@ -24,6 +24,9 @@ public final class MaintenanceBudget {
     /** A pause delays each chunk by at most this, so that no transfer times out. */
     private static final long MAX_CHUNK_PAUSE_NANOS = ServiceLimits.VIEW_LAG_NANOS;
 
+    /** A cheaper chunk waits for a proportional time. The many small ones at the end of a restore would otherwise take a second each. */
+    private static final long FULL_PAUSE_COST_BYTES = 1 << 20;
+
     private final MaintenanceBucket bucket;
     private final ShardRuntime runtime;
     private final QueueProbe probe;
@@ -51,9 +54,18 @@ public final class MaintenanceBudget {
      */
     public void recordLoad(long probeNanos, long localLagNanos, long viewLagNanos) {
         bucket.recordPeriodicProbe(probeNanos);
-        boolean areWritesBehind = localLagNanos >= MIN_PAUSE_LAG_NANOS
+        boolean areWritesBehind = localLagNanos
+                        >= (bucket.isStraggler() ? ServiceLimits.VIEW_LAG_NANOS : MIN_PAUSE_LAG_NANOS)
                 || viewLagNanos >= (bucket.hasSpareCpu() ? ServiceLimits.MIN_REFUSAL_LAG_NANOS : MIN_PAUSE_LAG_NANOS);
         pause.addSample(runtime.getNowNanos(), areWritesBehind && bucket.hasForegroundWork());
+    }
+
+    /**
+     * Sets whether a job or a move waits for this node while it is slow. It then leads no range and feeds no other node, so its own lag delays no
+     * write, and it never has idle time to wait for.
+     */
+    public void setStraggler(boolean isStraggler) {
+        bucket.setStraggler(isStraggler);
     }
 
     /** Sets the distance of the farthest site. A replicated write covers it twice without being slow. */
@@ -107,13 +119,14 @@ public final class MaintenanceBudget {
             return;
         }
         var chunk = new MaintenanceBucket.Chunk(priority, costBytes, isAtMinRate, runtime.loop(), next);
-        addChunkAfterPause(chunk, runtime.getNowNanos() + MAX_CHUNK_PAUSE_NANOS);
+        long pauseNanos = MAX_CHUNK_PAUSE_NANOS * Math.min(costBytes, FULL_PAUSE_COST_BYTES) / FULL_PAUSE_COST_BYTES;
+        addChunkAfterPause(chunk, runtime.getNowNanos() + pauseNanos);
     }
 
     private void addChunkAfterPause(MaintenanceBucket.Chunk chunk, long deadlineNanos) {
         if (pause.isPaused()
                 && chunk.priority() != MaintenancePriority.SECOND_COPY
-                && runtime.getNowNanos() - deadlineNanos < 0) {
+                && deadlineNanos - runtime.getNowNanos() >= PROBE_INTERVAL_NANOS) {
             bucket.recordLimit(MaintenanceLimit.WRITE_LAG);
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> addChunkAfterPause(chunk, deadlineNanos));
             return;

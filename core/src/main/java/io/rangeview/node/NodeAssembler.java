@@ -256,6 +256,7 @@ final class NodeAssembler implements ViewReplicaControl {
                     shard::getMetadata,
                     shard.getMetadataService(),
                     shard.getMaintenanceBudget(),
+                    shard::isSlow,
                     faults,
                     counters,
                     createCalls(shard, Shard::getViews),

@@ -326,7 +326,11 @@ final class Shard {
     }
 
     boolean isSlow() {
-        return health.isSlow(runtime.nodeId());
+        return isSlow(runtime.nodeId());
+    }
+
+    boolean isSlow(long nodeId) {
+        return health.isSlow(nodeId);
     }
 
     ShardStatistics getStatistics() {
@@ -400,6 +404,7 @@ final class Shard {
                 this::getMetadata,
                 metadataService,
                 maintenanceBudget,
+                health::isSlow,
                 shared.faults(),
                 shared.counters(),
                 queueBytes,
@@ -498,6 +503,11 @@ final class Shard {
             lagMeter.recordAbsence();
         }
         loads.publishReport(load, metadata.ranges());
+        if (runtime.shardIndex() == 0) {
+            maintenanceBudget.setStraggler(isSlow()
+                    && (isMoveTarget
+                            || metadata.jobs().stream().anyMatch(job -> job.isOperatorWaitingFor(runtime.nodeId()))));
+        }
         maintenanceBudget.recordLoad(health.getQueueNanos(), queueLagNanos, loads.getMaxViewLagNanos());
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());
         maintenanceBudget.setDistanceNanos(distanceNanos);

@@ -17,6 +17,7 @@ import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Transport;
 import io.rangeview.view.subscriber.ViewHost;
 import io.rangeview.view.subscriber.ViewRangeId;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +32,7 @@ public record PeerCopyEnvironment(
         Supplier<ClusterMetadata> metadataSupplier,
         MetadataService metadataService,
         MaintenanceBudget maintenanceBudget,
+        LongPredicate isSlow,
         FaultInjector faults,
         Counters counters,
         ShardCalls<ViewHost> views,

@@ -4,6 +4,7 @@ import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.ReplicaLayout;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class PeerSelector {
         return listPeers().size() < (isSmallCluster ? 2 : 1);
     }
 
-    /** Updates the mode, and returns the reachable peers, starting with the source, which is in this site unless an attempt has failed. The result is empty while no attempt is due. */
+    /** Updates the mode, and returns the reachable peers, starting with the source, which is in this site and not slow unless an attempt has failed. The result is empty while no attempt is due. */
     List<Long> selectPeers() {
         if (getNowNanos() - retryNanos < 0) {
             return List.of();
@@ -90,6 +91,7 @@ final class PeerSelector {
         Collections.rotate(peerIds, nextSlot++);
         if (failureCount == 0) {
             Collections.rotate(peerIds, -localSite.findNearestSlot(peerIds, 0));
+            peerIds.sort(Comparator.comparing(environment.isSlow()::test));
         }
         return peerIds;
     }

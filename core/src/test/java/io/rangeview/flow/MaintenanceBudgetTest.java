@@ -19,7 +19,9 @@ import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.storage.log.RaftLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +49,7 @@ final class MaintenanceBudgetTest {
     private long workerDelayNanos = MILLISECOND;
     private LongSupplier extraDelaySupplier = () -> 0;
     private double idleShare;
+    private long localLagNanos;
     private long viewLagNanos;
 
     @Test
@@ -247,8 +250,39 @@ final class MaintenanceBudgetTest {
         assertThat(bucket.getLimit()).isEqualTo(MaintenanceLimit.WRITE_LAG);
     }
 
+    @Test
+    void pausesSmallChunksInProportionToTheirCost() {
+        recordClientRequests();
+        recordLaggingWrites();
+        simulator.runFor(Duration.ofSeconds(1));
+        List<Long> releasedSizes = new ArrayList<>();
+        for (long byteCount : List.of(0L, MIB / 8, MIB / 2, 4 * MIB)) {
+            budget.paceRead(RESTORE, byteCount, 0, () -> releasedSizes.add(byteCount));
+        }
+
+        simulator.runFor(Duration.ofMillis(200));
+        assertThat(releasedSizes).containsExactly(0L, MIB / 8);
+        simulator.runFor(Duration.ofMillis(700));
+        assertThat(releasedSizes).containsExactly(0L, MIB / 8, MIB / 2);
+    }
+
+    @Test
+    void acceptsTheUsualDelaysAndLagOfASaturatedNodeOnlyWhileItIsAStraggler() {
+        workerDelayNanos = 60 * MILLISECOND;
+        localLagNanos = 300 * MILLISECOND;
+        recordClientRequests();
+        recordPeriodicLoad();
+        copyChunks(budget, REBUILD);
+        assertThat(measureBytesPerSecond(REBUILD)).isLessThan(2 * MIB);
+
+        budget.setStraggler(true);
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(measureBytesPerSecond(REBUILD)).isGreaterThan(200 * MIB);
+    }
+
     private void recordPeriodicLoad() {
-        budget.recordLoad(workerDelayNanos + extraDelaySupplier.getAsLong(), 0, viewLagNanos);
+        budget.recordLoad(workerDelayNanos + extraDelaySupplier.getAsLong(), localLagNanos, viewLagNanos);
         simulator.schedule(LoadDirectory.TICK_NANOS, this::recordPeriodicLoad);
     }
 

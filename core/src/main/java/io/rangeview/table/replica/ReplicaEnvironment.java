@@ -15,6 +15,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.transport.Transport;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +33,7 @@ public record ReplicaEnvironment(
         Supplier<ClusterMetadata> metadataSupplier,
         MetadataService metadataService,
         MaintenanceBudget maintenanceBudget,
+        LongPredicate isSlow,
         FaultInjector faults,
         Counters counters,
         long queueBytes,

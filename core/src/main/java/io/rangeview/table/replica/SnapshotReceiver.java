@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,10 +137,10 @@ final class SnapshotReceiver {
         this.minIndex = Math.max(1, position.index());
         this.pinnedIndex = intactBase == null ? 0 : intactBase.index();
         this.nextPinNanos = environment.runtime().getNowNanos() + FIRST_PIN_DELAY_NANOS;
-        this.nextSlot = findNearestSlot(environment
+        this.nextSlot = skipSlowPeers(findNearestSlot(environment
                 .runtime()
                 .random()
-                .nextInt(environment.getMetadata().replicaLayout().replicaCount()));
+                .nextInt(environment.getMetadata().replicaLayout().replicaCount())));
     }
 
     void requireIndex(long index) {
@@ -262,8 +263,7 @@ final class SnapshotReceiver {
         List<Long> replicas = getReplicas();
         for (int offset = 0; offset < replicas.size(); offset++) {
             long nodeId = replicas.get((nextSlot + offset) % replicas.size());
-            if (nodeId != environment.runtime().nodeId()
-                    && environment.transport().isReachable(nodeId)) {
+            if (isReachablePeer(nodeId)) {
                 return nodeId;
             }
         }
@@ -316,6 +316,21 @@ final class SnapshotReceiver {
         isSourceCheckRequired = true;
         nextSlot--;
         endTransfer(Stage.IDLE);
+    }
+
+    /** Returns the first slot from {@code slot} on that has a reachable peer which is not slow, or else {@code slot}. */
+    private int skipSlowPeers(int slot) {
+        List<Long> replicas = getReplicas();
+        return IntStream.range(slot, slot + replicas.size())
+                .filter(candidate -> isReachablePeer(replicas.get(candidate % replicas.size()))
+                        && !environment.isSlow().test(replicas.get(candidate % replicas.size())))
+                .findFirst()
+                .orElse(slot);
+    }
+
+    private boolean isReachablePeer(long nodeId) {
+        return nodeId != environment.runtime().nodeId()
+                && environment.transport().isReachable(nodeId);
     }
 
     private int findNearestSlot(int slot) {

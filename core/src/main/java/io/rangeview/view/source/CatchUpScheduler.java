@@ -54,6 +54,9 @@ final class CatchUpScheduler {
     /** This many catch-ups of one range would together delay clients, so only those that can still serve reads are foreground work. */
     private static final int MIN_PACED_FEED_COUNT = 16;
 
+    /** The cost of a read that only scans the change log, in the unit of the maintenance budget. */
+    private static final long SCAN_COST_BYTES = 1 << 20;
+
     /** The readers have equal shares of the memory for pending rows. The account's guarantee covers one. */
     private static final int MAX_READERS = 8;
 
@@ -255,7 +258,7 @@ final class CatchUpScheduler {
                 .budget()
                 .paceRead(
                         MaintenancePriority.RESTORE,
-                        countBytes(mutations),
+                        result == CatchUpReader.NoChunk.SCANNING ? SCAN_COST_BYTES : countBytes(mutations),
                         mutations.size(),
                         () -> handleResult(feed, result, reservation));
     }

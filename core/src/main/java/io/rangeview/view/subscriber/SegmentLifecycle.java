@@ -203,6 +203,7 @@ final class SegmentLifecycle implements FeedConsumer {
             SegmentGroup group =
                     addGroup(feed, id.toRangeSet(), FeedPosition.createUnbuilt(SegmentState.AWAITING_PEER, 0));
             group.setPosition(position);
+            group.getSubscription().shortenCatchUpTimeout();
             subscriptions.renewSubscription(group);
         } else {
             rebuildRejectedSegment(feed, id.toRangeSet(), position);

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
     private static final long JOIN_TIMEOUT_NANOS = StreamTiming.PROBE_INTERVAL_NANOS;
     private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SHORT_CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TIMEOUT_FACTOR = 4;
     /** By then a source that has just started has the deltas after any live cursor. */
     private static final long MIN_PAIRING_DELAY_NANOS =
@@ -45,6 +46,7 @@ final class Subscription {
     private long lastProgressNanos;
     private int failureCount;
     private int slotOffset;
+    private long catchUpTimeoutNanos = CATCH_UP_TIMEOUT_NANOS;
     private long pairingDelayNanos = MIN_PAIRING_DELAY_NANOS;
     private long pairingDelayStartNanos;
     private Set<Long> trimmedSourceIds = Set.of();
@@ -126,6 +128,7 @@ final class Subscription {
 
     void markLive(long nowNanos) {
         changeStage(stage == Stage.JOINING || stage == Stage.QUEUED, Stage.LIVE);
+        catchUpTimeoutNanos = CATCH_UP_TIMEOUT_NANOS;
         lastProgressNanos = nowNanos;
     }
 
@@ -184,8 +187,21 @@ final class Subscription {
         partialProof = null;
     }
 
+    /**
+     * Makes the next catch-up leave a source that does not serve it promptly. The segments of a peer copy need one if their source is late, so a slow
+     * source would queue those of a whole restore.
+     */
+    void shortenCatchUpTimeout() {
+        catchUpTimeoutNanos = SHORT_CATCH_UP_TIMEOUT_NANOS;
+    }
+
+    /** A shortened timeout doubles instead of counting as a failure, so the catch-up ends however long all queues are. */
     void recordFailure() {
-        failureCount++;
+        if (stage == Stage.QUEUED && catchUpTimeoutNanos < CATCH_UP_TIMEOUT_NANOS) {
+            catchUpTimeoutNanos = Math.min(2 * catchUpTimeoutNanos, CATCH_UP_TIMEOUT_NANOS);
+        } else {
+            failureCount++;
+        }
         slotOffset++;
     }
 
@@ -211,7 +227,7 @@ final class Subscription {
     boolean hasTimedOut(long provenNanos, boolean isCopying) {
         long timeoutNanos = switch (stage) {
             case JOINING -> JOIN_TIMEOUT_NANOS;
-            case QUEUED -> isCopying ? 0 : CATCH_UP_TIMEOUT_NANOS;
+            case QUEUED -> isCopying ? 0 : catchUpTimeoutNanos;
             case LIVE -> StreamTiming.PROOF_TIMEOUT_NANOS;
             case INACTIVE, COVERED -> 0;
         };

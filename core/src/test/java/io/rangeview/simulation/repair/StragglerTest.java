@@ -128,13 +128,13 @@ final class StragglerTest {
     @Test
     void repeatsEarlyViewScrubsIfABaseReplicaLeavesWithoutItsScrub() {
         long jobId = startRepairThatWaitsForSlowNode(false);
-        injectDrift(cluster.getMachine(0), DRIVER_VIEW);
+        injectDrift(
+                cluster.getMachine(2),
+                DRIVER_VIEW); // It shares no range with the slow node, so no peer copy finds this.
 
-        slowMachine.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
-        slowMachine.start();
+        slowMachine.crash();
 
-        waitUntilDone(jobId);
-        cluster.assertConvergence(ROW_COUNT);
+        assertThat(waitUntilDone(jobId).getTotals().driftedSegmentCount()).isOne();
     }
 
     private long startRepairThatWaitsForSlowNode(boolean isDryRun) {

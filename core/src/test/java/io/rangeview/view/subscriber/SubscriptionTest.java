@@ -38,6 +38,25 @@ class SubscriptionTest {
     }
 
     @Test
+    void doublesAShortenedCatchUpTimeoutBeforeItCountsFailures() {
+        subscription.shortenCatchUpTimeout();
+        for (long seconds : new long[] {1, 2, 4, 8, 10}) {
+            assertThat(subscription.getFailureCount()).isZero();
+            subscription.markQueued();
+            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds) - 1, false))
+                    .isFalse();
+            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds), false))
+                    .isTrue();
+            subscription.recordFailure();
+            subscription.stop();
+            subscription.start(1, 2, 0);
+        }
+
+        assertThat(subscription.getFailureCount()).isOne();
+        assertThat(subscription.getSlotOffset()).isEqualTo(5);
+    }
+
+    @Test
     void followsTheStreamOnlyWhileCovered() {
         StreamProof streamProof = new StreamProof(createStamp(1));
         subscription.markLive(0);
