@@ -75,7 +75,7 @@ sealed class ElementEditor permits ListEditor {
             return new ElementEditor(column, type.getKeyType()::compare);
         }
         return format.isAtLeast(EntryFormat.FORMAT_5)
-                ? new OrderedListEditor(column, timestamp, leaderTimeMicros)
+                ? new OrderedListEditor(column, timestamp, leaderTimeMicros, format.isAtLeast(EntryFormat.FORMAT_8))
                 : new Format4ListEditor(column);
     }
 

@@ -40,8 +40,16 @@ final class ListEditLog {
     List<ListEdit> listLaterEdits(WriteOrder order) {
         return listEdits().stream()
                 .filter(edit -> getWriterBits(edit) == 0
-                        ? order.mayBeOvertakenBy(order.getLogMicros(edit.stamp()))
+                        ? edit.hasAnyFlag(IS_SUMMARY) && order.mayBeOvertakenBy(order.getLogMicros(edit.stamp()))
                         : order.isBeforeOwnWrite(edit.stamp()))
+                .toList();
+    }
+
+    /** Returns the removals of the writers other than that of {@code ownStamp}. */
+    List<ListEdit> listOtherEdits(Stamp ownStamp) {
+        return listEdits().stream()
+                .filter(edit -> edit.hasAnyFlag(ListEdit.REMOVES_VALUES | ListEdit.DELETES_INDEX)
+                        && getWriterBits(edit) != StampOrigin.getWriterBits(ownStamp.origin()))
                 .toList();
     }
 

@@ -113,11 +113,7 @@ final class ListWrite {
      * @param hasLaterPrepend whether its client has prepended an element since
      */
     boolean conflictsWith(ListEdit later, long timestampMicros, boolean hasLaterPrepend) {
-        boolean storesValues = appends() || prepends || (flags & SETS_INDEX) != 0;
-        if ((storesValues
-                        && later.hasAnyFlag(REMOVES_VALUES)
-                        && later.removedHashes().isEmpty())
-                || (appends && timestampMicros < later.barrierMicros())) {
+        if (mayStoreValueRemovedBy(later) || (appends && timestampMicros < later.barrierMicros())) {
             return true;
         }
         if (!hasLaterPrepend && commutesWith(later)) {
@@ -126,6 +122,18 @@ final class ListWrite {
         boolean shiftsIndexes = prepends || clears || (flags & (REMOVES_VALUES | DELETES_INDEX)) != 0;
         return (shiftsIndexes && later.hasAnyFlag(USES_INDEX))
                 || ((flags & USES_INDEX) != 0 && later.hasAnyFlag(REMOVES_VALUES | DELETES_INDEX));
+    }
+
+    /** As {@link #conflictsWith}, for an edit of another client. That keeps its effect on the elements that it found, unless this write replaces those. */
+    boolean conflictsWithOtherEdit(ListEdit later) {
+        return mayStoreValueRemovedBy(later) || (clears && later.hasAnyFlag(DELETES_INDEX));
+    }
+
+    private boolean mayStoreValueRemovedBy(ListEdit later) {
+        boolean storesValues = appends() || prepends || (flags & SETS_INDEX) != 0;
+        return storesValues
+                && later.hasAnyFlag(REMOVES_VALUES)
+                && later.removedHashes().isEmpty();
     }
 
     /** Equal deletions, as of the first element of a queue, remove the same elements in either order. */

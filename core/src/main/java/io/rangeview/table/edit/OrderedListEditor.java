@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Another attempt of an idempotent write succeeds if it changes no value, and otherwise times out.
  * </ul>
  *
- * <p>The edits of other clients keep their effect on the elements that they found. See journal/design/list-order.md.
+ * <p>The edits of other clients keep their effect on the elements that they found. From format 8 on, one that follows a later write is later too: no value that it
+ * has removed is inserted, and a write that replaces the elements which it has deleted by index is refused. See journal/design/list-order.md.
  */
 final class OrderedListEditor extends ListEditor {
     /** The fifth byte of the key of a moved element. That of a moved copy is higher. */
@@ -56,6 +58,7 @@ final class OrderedListEditor extends ListEditor {
     private final @Nullable Stamp driverStamp;
 
     private final long leaderTimeMicros;
+    private final boolean followsOtherEdits;
     private final ListEditLog log = new ListEditLog();
     private final ListWrite write;
 
@@ -70,6 +73,16 @@ final class OrderedListEditor extends ListEditor {
 
     private List<ListEdit> laterEdits = List.of();
     private Set<Long> laterRemovedHashes = Set.of();
+
+    /** The edits of other clients that have removed values or elements; empty before format 8. */
+    private List<ListEdit> otherEdits = List.of();
+
+    /** The earliest log time of a later write that the list shows. */
+    private long firstLaterMicros = Long.MAX_VALUE;
+
+    /** The order of a write that has no timestamp at all, from its first update on; null before format 8. */
+    private @Nullable WriteOrder anonymousOrder;
+
     private final BitSet laterIndexes = new BitSet(0);
     private @Nullable Visible visible;
 
@@ -91,8 +104,9 @@ final class OrderedListEditor extends ListEditor {
     /** The stored elements that an index of the write counts, and their stored indexes. */
     private record Visible(int[] indexes, List<byte[]> values) {}
 
-    OrderedListEditor(Column column, WriteTimestamp timestamp, long leaderTimeMicros) {
+    OrderedListEditor(Column column, WriteTimestamp timestamp, long leaderTimeMicros, boolean followsOtherEdits) {
         super(column);
+        this.followsOtherEdits = followsOtherEdits;
         this.leaderTimeMicros = leaderTimeMicros;
         this.write = new ListWrite(type);
         this.driverStamp = timestamp.source() == WriteTimestamp.Source.DRIVER
@@ -147,6 +161,11 @@ final class OrderedListEditor extends ListEditor {
         super.startStatement(updates, order);
         if (trackOrder(order)) {
             updates.forEach(write::addUpdate);
+        } else if (followsOtherEdits
+                && driverStamp == null
+                && order.timestamp().source() == WriteTimestamp.Source.NONE) {
+            anonymousOrder = order;
+            updates.forEach(write::addUpdate);
         }
     }
 
@@ -179,9 +198,13 @@ final class OrderedListEditor extends ListEditor {
 
     @Override
     boolean isRemovedLater(byte[] value, WriteOrder order) {
-        return !laterRemovedHashes.isEmpty()
-                && order.timestamp().source() == WriteTimestamp.Source.DRIVER
-                && laterRemovedHashes.contains(ListWrite.hashValue(type, value));
+        if ((laterRemovedHashes.isEmpty() && otherEdits.isEmpty())
+                || order.timestamp().source() != WriteTimestamp.Source.DRIVER) {
+            return false;
+        }
+        long hash = ListWrite.hashValue(type, value);
+        return laterRemovedHashes.contains(hash)
+                || hasLaterOtherEdit(edit -> edit.removedHashes().contains(hash), order);
     }
 
     @Override
@@ -196,6 +219,17 @@ final class OrderedListEditor extends ListEditor {
         if (!copyIndexes.isEmpty() && copyIndexes.intStream().anyMatch(index -> index >= 0)) {
             getCopiedElements().moveNewElements(copyIndexes, elements);
             copyIndexes.clear();
+        }
+        if (anonymousOrder != null) {
+            Stamp stamp = new Stamp(
+                    anonymousOrder.createTombstoneStamp().micros(),
+                    StampOrigin.createOrigin(0, leaderTimeMicros),
+                    0,
+                    true);
+            ListEdit edit = write.createEdit(stamp, ListEdit.NO_BARRIER);
+            if (edit != null) {
+                log.addEdit(edit, leaderTimeMicros);
+            }
         }
         WriteOrder order = driverOrder;
         if (order == null || isSuperseded) {
@@ -264,15 +298,34 @@ final class OrderedListEditor extends ListEditor {
                     .flatMap(edit -> edit.removedHashes().stream())
                     .collect(Collectors.toSet());
             hasUnorderedWrite = log.hasUnorderedEdit(order);
+            otherEdits = followsOtherEdits ? log.listOtherEdits(driverStamp) : List.of();
+            laterEdits.stream()
+                    .filter(edit -> !edit.hasAnyFlag(ListEdit.IS_SUMMARY))
+                    .forEach(edit -> addLaterStamp(edit.stamp(), order));
             for (int index = 0; index < countStoredElements(); index++) {
                 Stamp stamp = getInsertionStamp(index);
                 hasUnorderedWrite |= order.isUnorderedWithOwnWrite(stamp);
                 if (order.isBeforeOwnWrite(stamp) || order.isBeforeOtherWrite(stamp)) {
                     laterIndexes.set(index);
+                    addLaterStamp(stamp, order);
                 }
             }
         }
         return true;
+    }
+
+    private void addLaterStamp(Stamp stamp, WriteOrder order) {
+        firstLaterMicros = Math.min(firstLaterMicros, order.getLogMicros(stamp));
+    }
+
+    /** Only the list tells the order once the range has evicted the later write. Otherwise the range does, which also knows the positions of batches. */
+    private boolean hasLaterOtherEdit(Predicate<ListEdit> isMatch, WriteOrder order) {
+        Overtake overtake = order.overtake();
+        boolean isEvicted = overtake == null || overtake.isEstimate();
+        return otherEdits.stream()
+                .filter(isMatch)
+                .anyMatch(edit -> order.isBeforeOtherWrite(edit.stamp())
+                        || (isEvicted && order.getLogMicros(edit.stamp()) > firstLaterMicros));
     }
 
     private Visible findVisibleElements() {
@@ -322,6 +375,8 @@ final class OrderedListEditor extends ListEditor {
         return deletesReplacedElement
                 || precedesOtherAppend
                 || followsOtherRemoval
+                || (order.timestamp().source() == WriteTimestamp.Source.DRIVER
+                        && hasLaterOtherEdit(write::conflictsWithOtherEdit, order))
                 || (write.clears() && hasReplacedSurvivor(order))
                 || laterEdits.stream()
                         .anyMatch(later ->

@@ -40,7 +40,7 @@ class ListOrderTest {
     private static final long OTHER_WRITER = 22;
     private static final int ROW = 1;
 
-    private final ExtendedRange range = new ExtendedRange();
+    private ExtendedRange range = new ExtendedRange();
 
     @BeforeEach
     void assignList() {
@@ -91,7 +91,6 @@ class ListOrderTest {
 
     /** A refusal of the assignment would be right too. */
     @Test
-    @ExpectedFailure(message = "[list after the late assignment]")
     void lateAssignmentKeepsNoValueThatAnotherClientHasRemovedSince() {
         write(2, "append e");
         writeAsOther("remove d");
@@ -99,6 +98,50 @@ class ListOrderTest {
         Kind refusal = write(1, "assign d");
 
         assertThat(readList()).as("list after the late assignment").isEqualTo(refusal == null ? "[e]" : "[a,b,c,e]");
+    }
+
+    /** The other client's edit follows the later write, and so the earlier one too. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "assign d f; append e; remove d; ; [f,e]",
+                "assign d f d; prepend e; remove d a; ; [e,f]",
+                "assign d f g; remove f; remove d; ; [g]",
+                "append d f; append e; remove d; ; [a,b,c,f,e]",
+                "prepend d f; append e; remove d; ; [f,a,b,c,e]",
+                "assign d; append e; remove a; ; [d,e]",
+                "assign d; append e; delete 0; INVALID; [b,c,e]"
+            })
+    void earlierWriteArrivesAfterTheRemovalOfAnotherClient(
+            String first, String second, String removal, Kind expectedFailure, String expectedList) {
+        for (String variant : List.of("recent", "evicted", "without timestamp")) {
+            range = new ExtendedRange();
+            assignList();
+            assertThat(write(2, second)).isNull();
+            if (variant.equals("without timestamp")) {
+                range.advanceTime(Duration.ofMillis(1));
+                assertThat(range.write(ListProgram.parseWrite(ROW, removal)).failure())
+                        .isNull();
+            } else {
+                writeAsOther(removal);
+            }
+            if (variant.equals("evicted")) {
+                evictRecentWrites();
+            }
+
+            assertThat(write(1, first)).as(variant).isEqualTo(expectedFailure);
+            assertThat(readList()).as(variant).isEqualTo(expectedList);
+        }
+    }
+
+    @Test
+    void lateAssignmentKeepsAValueThatAnotherClientHadRemovedBefore() {
+        writeAsOther("remove d");
+        write(2, "append e");
+
+        assertThat(write(1, "assign d")).isNull();
+        assertThat(readList()).isEqualTo("[d,e]");
     }
 
     @Test
