@@ -18,6 +18,7 @@ import io.rangeview.table.row.ElementStamps;
 import io.rangeview.table.row.ListHistory;
 import io.rangeview.table.row.Stamp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -33,14 +34,14 @@ import org.jspecify.annotations.Nullable;
  * Merges one log entry's operations into one multi-cell column. Each element conflicts on its own, like a cell.
  *
  * <p>The key of a set element is its value, and that of a field its index. {@link ListEditor} assigns the keys of a list. The elements of
- * a collection stay in {@link StoredElements} until an operation concerns them.
+ * a collection stay in {@link StoredElements}, and its tombstones in their sorted list, until an operation concerns them.
  */
 sealed class ElementEditor permits ListEditor {
     static final byte[] SET_MEMBER_VALUE = new byte[0];
 
     final Column column;
 
-    /** The loaded and new elements. Each replaces the one with its key in {@link #storedElements}. */
+    /** The loaded and new elements. Each replaces the one with its key in {@link #storedElements} or {@link #storedTombstones}. */
     final NavigableMap<byte[], Element> elements;
 
     @Nullable
@@ -50,6 +51,9 @@ sealed class ElementEditor permits ListEditor {
     Stamp deletion;
 
     private final Comparator<byte[]> keyOrder;
+
+    /** The unexpired tombstones that no operation has concerned, in key order. A set can have thousands for each live element. */
+    private List<ElementStamps.Tombstone> storedTombstones = List.of();
 
     /** A value, or with a null {@code value} a tombstone. */
     record Element(byte @Nullable [] value, Stamp stamp) {}
@@ -83,8 +87,9 @@ sealed class ElementEditor permits ListEditor {
     void loadElements(byte @Nullable [] value, ElementStamps stamps, long leaderTimeMicros) {
         deletion =
                 stamps.deletion() == null || stamps.deletion().isExpired(leaderTimeMicros) ? null : stamps.deletion();
-        for (ElementStamps.Tombstone tombstone : stamps.tombstones()) {
-            loadTombstone(tombstone.key(), tombstone.stamp(), leaderTimeMicros);
+        if (!stamps.tombstones().isEmpty() && !(this instanceof ListEditor)) {
+            storedTombstones = new ArrayList<>(stamps.tombstones());
+            storedTombstones.removeIf(tombstone -> tombstone.stamp().isExpired(leaderTimeMicros));
         }
         if (value != null
                 && column.type() instanceof CollectionType type
@@ -200,12 +205,21 @@ sealed class ElementEditor permits ListEditor {
     }
 
     List<ElementStamps.Tombstone> listTombstones() {
-        List<ElementStamps.Tombstone> tombstones = new ArrayList<>(0);
-        elements.forEach((key, element) -> {
-            if (element.value() == null) {
-                tombstones.add(new ElementStamps.Tombstone(key, element.stamp()));
+        List<ElementStamps.Tombstone> tombstones = new ArrayList<>(storedTombstones.size() + 1);
+        int nextIndex = 0;
+        for (Map.Entry<byte[], Element> entry : elements.entrySet()) {
+            int index = searchStoredTombstone(entry.getKey());
+            int endIndex = index >= 0 ? index : -index - 1;
+            if (endIndex > nextIndex) {
+                tombstones.addAll(storedTombstones.subList(nextIndex, endIndex));
             }
-        });
+            nextIndex = index >= 0 ? index + 1 : endIndex;
+            if (entry.getValue().value() == null) {
+                tombstones.add(new ElementStamps.Tombstone(
+                        entry.getKey(), entry.getValue().stamp()));
+            }
+        }
+        tombstones.addAll(storedTombstones.subList(nextIndex, storedTombstones.size()));
         return tombstones;
     }
 
@@ -252,6 +266,10 @@ sealed class ElementEditor permits ListEditor {
         if (storedIndex >= 0) {
             loadElement(storedIndex);
         }
+        int tombstoneIndex = searchStoredTombstone(key);
+        if (tombstoneIndex >= 0) {
+            loadStoredTombstone(storedTombstones.get(tombstoneIndex));
+        }
         Element stored = elements.get(key);
         boolean overridesElement =
                 stored == null || order.overridesCell(stored.stamp(), stored::value, value, valueStamp);
@@ -293,6 +311,19 @@ sealed class ElementEditor permits ListEditor {
         return storedElements == null ? -1 : storedElements.searchKey(key, keyOrder);
     }
 
+    private int searchStoredTombstone(byte[] key) {
+        return storedTombstones.isEmpty()
+                ? -1
+                : Collections.binarySearch(
+                        storedTombstones,
+                        new ElementStamps.Tombstone(key, Stamp.NONE),
+                        Comparator.comparing(ElementStamps.Tombstone::key, keyOrder));
+    }
+
+    private void loadStoredTombstone(ElementStamps.Tombstone tombstone) {
+        elements.putIfAbsent(tombstone.key(), new Element(null, tombstone.stamp()));
+    }
+
     private void loadElement(int index) {
         StoredElements stored = requireNonNull(storedElements);
         if (stored.removeElement(index)) {
@@ -301,6 +332,8 @@ sealed class ElementEditor permits ListEditor {
     }
 
     void removeMatchingElements(Predicate<Stamp> isRemoved) {
+        storedTombstones.forEach(this::loadStoredTombstone);
+        storedTombstones = List.of();
         elements.values().removeIf(element -> isRemoved.test(element.stamp()));
         if (storedElements != null) {
             storedElements.removeMatchingElements(isRemoved);
