@@ -10,11 +10,13 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.Supported;
+import io.rangeview.runtime.netty.SocketProvider;
 import io.rangeview.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,7 +93,7 @@ final class ReusedStreamIdTest {
     @Test
     void sendsNoResponseWithoutARequestWhileItHoldsALateOne() throws IOException {
         var write = new CompletableFuture<Void>();
-        try (var cluster = new TestCluster(1);
+        try (var cluster = new TestCluster(1, UnaryOperator.identity(), SocketProvider.selectFastest());
                 var client = new RawClient(cluster.getAddress(1))) {
             client.exchangeMessage(PYTHON_STARTUP);
             cluster.database.writeHandler = _ -> write;
