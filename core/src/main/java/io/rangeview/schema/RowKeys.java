@@ -106,7 +106,7 @@ public final class RowKeys {
         return KeyRange.ofPrefix(staticRowKey).withStart(KeyRange.getSuccessor(staticRowKey));
     }
 
-    /** Returns whether {@code key}, a row key or a partition header key, is the latter. */
+    /** Returns whether {@code key}, a row key or the key of a partition header or of one of its pages, is not a row key. */
     public static boolean isPartitionHeaderKey(byte[] key) {
         return key[getPartitionPrefixLength(key)] == HEADER_TAG;
     }

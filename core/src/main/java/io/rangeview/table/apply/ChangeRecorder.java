@@ -110,11 +110,10 @@ final class ChangeRecorder {
 
     private List<PreparedChange> prepareChanges(PartitionEditor partition, boolean mayChangeValues) {
         List<PreparedChange> changes = new ArrayList<>(1);
-        byte[] oldHeaderRecord = partition.getOldHeaderRecord();
-        byte[] headerRecord = partition.encodeHeader();
-        if (!Arrays.equals(oldHeaderRecord, headerRecord)) {
-            RowMutation mutation = new RowMutation(partition.getHeaderKey(), headerRecord, List.of(), List.of());
-            changes.add(prepareChange(mutation, createRowChange(mutation, oldHeaderRecord, List.of(), Map.of()), 0, 0));
+        for (PartitionEditor.HeaderChange header : partition.listHeaderChanges()) {
+            RowMutation mutation = new RowMutation(header.key(), header.newRecord(), List.of(), List.of());
+            changes.add(
+                    prepareChange(mutation, createRowChange(mutation, header.oldRecord(), List.of(), Map.of()), 0, 0));
         }
         buffer.getBudget().releaseWriteBytes();
         PendingDeleteMask streamMask = partition.getTable().getStreamId() == ChangeStreams.NO_STREAM

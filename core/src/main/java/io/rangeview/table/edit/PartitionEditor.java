@@ -7,6 +7,7 @@ import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.entry.BaseTable;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
@@ -60,6 +61,9 @@ public final class PartitionEditor {
     /** Replaces {@link #header} from the first range delete on. */
     private @Nullable RangeTombstoneSet tombstones;
 
+    /** Null until an operation needs them. */
+    private @Nullable HeaderPages pages;
+
     private WriteKind kind = WriteKind.PLAIN;
     private WriteTimestamp timestamp = WriteTimestamp.NONE;
     private WriteOrder.Refusals refusals = WriteOrder.Refusals.NONE;
@@ -72,6 +76,9 @@ public final class PartitionEditor {
     private long namedRowBytes;
     private long keyBytes;
     private long insertedViewKeyBytes;
+
+    /** A new record of the header or of one of its {@link HeaderPages}. Null stands for no record. */
+    public record HeaderChange(byte[] key, byte @Nullable [] oldRecord, byte @Nullable [] newRecord) {}
 
     private record UpsertedRow(RowEditor row, WriteOrder order) {}
 
@@ -253,6 +260,10 @@ public final class PartitionEditor {
         if (!RowKeys.isPartitionHeaderKey(key)) {
             return countRowBytes(getRow(key));
         }
+        if (key.length > partitionPrefix.length + 1 && supportsPages()) {
+            loadPages().openPage(key);
+            return loadPages().getChargedBytes();
+        }
         header = new PartitionHeader(listUnexpiredTombstones());
         return (long) key.length + (oldHeaderRecord == null ? 0 : oldHeaderRecord.length);
     }
@@ -284,6 +295,9 @@ public final class PartitionEditor {
         if (isHeaderRead) {
             buffer.getBudget().releaseBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
         }
+        if (pages != null) {
+            buffer.getBudget().releaseBytes(pages.getChargedBytes());
+        }
     }
 
     /**
@@ -310,20 +324,42 @@ public final class PartitionEditor {
         return rangeDeletes;
     }
 
-    public byte[] getHeaderKey() {
+    /** Returns the changes in key order. */
+    public List<HeaderChange> listHeaderChanges() {
+        PartitionHeader newHeader = tombstones == null ? header : tombstones.buildHeader();
+        byte[] record = newHeader == null ? oldHeaderRecord : newHeader.encode();
+        List<HeaderChange> changes = pages == null ? List.of() : pages.listChanges();
+        if (Arrays.equals(oldHeaderRecord, record)) {
+            return changes;
+        }
+        List<HeaderChange> allChanges = new ArrayList<>(changes);
+        allChanges.addFirst(new HeaderChange(getHeaderKey(), oldHeaderRecord, record));
+        return allChanges;
+    }
+
+    private byte[] getHeaderKey() {
         return RowKeys.getPartitionHeaderKey(partitionPrefix);
     }
 
-    /** Returns null, as {@link #encodeHeader} does, if no operation has needed the header. */
-    public byte @Nullable [] getOldHeaderRecord() {
-        return oldHeaderRecord;
+    /** The upgrade of an older table format would not move a page to its new key. */
+    private boolean supportsPages() {
+        return buffer.getBudget().getEntryFormat().isAtLeast(EntryFormat.FORMAT_8)
+                && table.getTable().hasCurrentFormat();
     }
 
-    public byte @Nullable [] encodeHeader() {
-        if (tombstones != null) {
-            return tombstones.buildHeader().encode();
+    private HeaderPages loadPages() {
+        if (pages == null) {
+            pages = new HeaderPages(buffer, partitionPrefix, loadHeader(), leaderTimeMicros);
         }
-        return header == null ? oldHeaderRecord : header.encode();
+        return pages;
+    }
+
+    private List<Stamp> listCoveringStamps(byte[] rowKey) {
+        List<Stamp> stamps =
+                tombstones == null ? loadHeader().listCoveringStamps(rowKey) : tombstones.listCoveringStamps(rowKey);
+        return (oldHeaderRecord != null || pages != null) && supportsPages()
+                ? loadPages().addCoveringStamps(rowKey, stamps)
+                : stamps;
     }
 
     private void readHeaderRecord() {
@@ -380,13 +416,7 @@ public final class PartitionEditor {
         if (!kind.isBatchPart() && upsert.findCollectionCopy() == null) {
             row.checkListIndexes(upsert.elementUpdates(), order);
         }
-        row.applyUpsert(
-                partitionKey,
-                upsert,
-                order,
-                tombstones == null
-                        ? loadHeader().listCoveringStamps(row.getKey())
-                        : tombstones.listCoveringStamps(row.getKey()));
+        row.applyUpsert(partitionKey, upsert, order, listCoveringStamps(row.getKey()));
     }
 
     /** Applies the write's unfinished deletes to a row that it names, so that no view row mixes both states. */
@@ -409,14 +439,17 @@ public final class PartitionEditor {
         if (tombstones == null) {
             tombstones = new RangeTombstoneSet(listUnexpiredTombstones());
         }
-        tombstones.deleteRange(keys, order);
+        RangeTombstoneSet record = supportsPages()
+                ? loadPages().selectTombstones(keys, order.createTombstoneStamp(), tombstones)
+                : tombstones;
+        record.deleteRange(keys, order);
         checkLimit(
                 "the number of distinct range deletes of one partition in 10 days",
-                tombstones.getCount(),
+                record.getCount() - (pages != null && record.equals(tombstones) ? pages.getMarkerCount() : 0),
                 MAX_RANGE_TOMBSTONES);
         checkLimit(
                 "the size in bytes of the bounds of the range deletes of one partition in 10 days",
-                tombstones.getBoundBytes(),
+                record.getBoundBytes(),
                 MAX_RANGE_TOMBSTONE_KEY_BYTES);
     }
 

@@ -55,15 +55,21 @@ final class RangeTombstoneSet {
                 : entriesById.values();
         for (Entry entry : List.copyOf(candidates)) {
             if (entry.keys().intersect(keys).equals(entry.keys()) && replacementOrder.overrides(entry.stamp())) {
-                entriesById.remove(entry.id());
-                entriesByStart.remove(entry);
-                entriesByTimestamp.remove(entry);
-                boundBytes -= countBoundBytes(entry.keys());
+                removeEntry(entry);
             }
         }
         if (order.isFormat3() || !isCovered(keys, stamp, order.withoutRefusal())) {
             addTombstone(keys, stamp);
         }
+    }
+
+    /** Replaces any tombstone that has exactly {@code keys}. */
+    void putTombstone(KeyRange keys, Stamp stamp) {
+        entriesById.values().stream()
+                .filter(entry -> entry.keys().equals(keys))
+                .toList()
+                .forEach(this::removeEntry);
+        addTombstone(keys, stamp);
     }
 
     int getCount() {
@@ -101,6 +107,13 @@ final class RangeTombstoneSet {
             }
         }
         return false;
+    }
+
+    private void removeEntry(Entry entry) {
+        entriesById.remove(entry.id());
+        entriesByStart.remove(entry);
+        entriesByTimestamp.remove(entry);
+        boundBytes -= countBoundBytes(entry.keys());
     }
 
     private void addTombstone(KeyRange keys, Stamp stamp) {

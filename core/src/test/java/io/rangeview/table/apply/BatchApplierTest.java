@@ -139,12 +139,17 @@ class BatchApplierTest {
 
     @Test
     void refusesRangeDeleteThatMakesThePartitionHeaderTooLarge() {
-        RowOperation[] deletes = IntStream.range(0, 100)
-                .mapToObj(stop -> KeyRange.ofPrefix(Arrays.copyOf(TestRange.getRowKey(stop), 60_000)))
+        RowOperation[] deletes = IntStream.range(0, 164)
+                .mapToObj(stop -> new KeyRange(
+                        Arrays.copyOf(TestRange.getRowKey(stop - 1000), 60_000),
+                        Arrays.copyOf(TestRange.getRowKey(stop), 60_000)))
                 .map(RowOperation.DeleteRange::new)
                 .toArray(RowOperation[]::new);
+        assertThat(range.write(WriteTimestamp.NONE, Arrays.copyOf(deletes, 64))).isNull();
 
-        assertThat(range.write(WriteTimestamp.NONE, deletes)).hasMessageContaining("bounds of the range deletes");
+        // These overlap, so they share one page.
+        assertThat(range.write(WriteTimestamp.NONE, Arrays.copyOfRange(deletes, 64, 164)))
+                .hasMessageContaining("bounds of the range deletes");
     }
 
     @Test
@@ -225,14 +230,19 @@ class BatchApplierTest {
     }
 
     @Test
-    void refusesRangeDeleteAboveTheTombstoneLimit() {
+    void refusesOverlappingRangeDeleteAboveTheTombstoneLimit() {
         RowOperation[] deletes = IntStream.range(0, 10_000)
-                .mapToObj(stop -> TestRange.deleteStops(stop, stop + 1))
+                .mapToObj(stop -> TestRange.deleteStops(stop - 20_000, stop))
                 .toArray(RowOperation[]::new);
         assertThat(range.write(WriteTimestamp.NONE, deletes)).isNull();
-        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(-2, -1)))
+        // The first 64 are in the header, and the others in one page.
+        for (int stop = 10_000; stop < 10_064; stop++) {
+            assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(stop - 20_000, stop)))
+                    .isNull();
+        }
+        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(-1, 20_000)))
                 .hasMessageContaining("range deletes");
-        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(0, 10_000)))
+        assertThat(range.write(WriteTimestamp.NONE, TestRange.deleteStops(-20_000, 20_000)))
                 .isNull();
     }
 
