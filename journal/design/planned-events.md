@@ -204,6 +204,6 @@ Nine nodes, and a client that picks coordinators at random and retries `Unavaila
 
 On 87d542d8, the pauses failed 0.6% of the writes, and **the rack's partition 1.1%, against a limit of 1%.** A second cluster shared the four cores during the latter run, which was not repeated.
 
-The known drivers retry on a replica in another rack, and closing would fail their requests in transit. So only other clients lose their connection.
+Closing was [removed later](../bugs/cql/minority-closes-connections.md): it moved that client, but not gocql.
 
 Every rule that declines work holds only while the peers are in full service. Otherwise two short failures of a switch, or a pause of all nodes, would make all nodes refuse together.

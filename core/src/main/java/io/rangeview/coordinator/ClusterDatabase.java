@@ -167,11 +167,6 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
-    public boolean shouldShedClients() {
-        return coordinators.getFirst().getEnvironment().connectivity().shouldShedClients();
-    }
-
-    @Override
     public boolean defersConnections() {
         return coordinators.getFirst().getEnvironment().defersConnections().getAsBoolean();
     }

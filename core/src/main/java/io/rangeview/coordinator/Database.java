@@ -78,11 +78,6 @@ public interface Database {
         return false;
     }
 
-    /** Returns whether this node and the peers that it reaches can only refuse requests. */
-    default boolean shouldShedClients() {
-        return false;
-    }
-
     /**
      * Returns whether any write, and unless {@code isKnownWrite} any read too, would now fail as {@code OVERLOADED}, and
      * then counts one refusal. The caller can refuse a request without the cost of decoding or planning it.

@@ -1,10 +1,7 @@
 package io.rangeview.flow;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
-import io.rangeview.cluster.RangePlacement;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Transport;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +40,6 @@ public final class Connectivity {
     private long majorityLossNanos;
     private long majorityStartNanos;
     private boolean isIsolated;
-    private volatile boolean shouldShedClients;
 
     /** @param isLinkUntested whether no large message is known to have reached a peer since its return */
     public Connectivity(
@@ -73,14 +69,6 @@ public final class Connectivity {
     /** Returns whether the shard has lacked working links to a majority for longer than a reconnection takes. */
     public boolean isIsolated() {
         return isIsolated;
-    }
-
-    /**
-     * Returns whether this node is one of several that are cut off together, and have nothing to offer clients. The one retry of a client
-     * that picks nodes at random may then be refused too. Any thread may call this.
-     */
-    public boolean shouldShedClients() {
-        return shouldShedClients;
     }
 
     /** Returns true for this node too. */
@@ -117,22 +105,12 @@ public final class Connectivity {
             majorityStartNanos = runtime.getNowNanos();
         }
         isIsolated = !hasMajority && runtime.getNowNanos() - majorityLossNanos >= ISOLATION_DELAY_NANOS;
-        shouldShedClients = isIsolated && !transport.getReachablePeers().isEmpty() && !canServeAnyRange();
     }
 
     private boolean isLinkStable(long peerId, Link link) {
         long uptimeNanos = runtime.getNowNanos() - link.changeNanos;
         return uptimeNanos >= STABLE_UPTIME_NANOS
                 || (uptimeNanos >= link.requiredUptimeNanos && !(link.followsOutage && isLinkUntested.test(peerId)));
-    }
-
-    private boolean canServeAnyRange() {
-        return metadata.get().ranges().stream()
-                        .anyMatch(placement -> RangePlacement.isMajority(placement.getVoters(), this::hasWorkingLink))
-                || metadata.get().schema().getViews().stream()
-                        .anyMatch(view -> TimeUnit.MILLISECONDS.toNanos(
-                                        requireNonNull(view.view()).maxStalenessMillis())
-                                > ServiceLimits.MAX_VIEW_LAG_NANOS);
     }
 
     private void handleReachabilityChange(long peerId, boolean isReachable) {

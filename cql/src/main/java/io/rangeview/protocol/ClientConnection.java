@@ -84,8 +84,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 usage,
                 readWindow,
                 new LinkProbe(channel, responses, this::hasIncompleteRequest),
-                queue::setReadingSuspended,
-                this::closeWhenIdle);
+                queue::setReadingSuspended);
         this.splitter = new FrameSplitter(channel.alloc(), this);
     }
 

@@ -80,13 +80,11 @@ final class ClientSession {
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
     private final RequestPacer pacer;
-    private final Runnable idleCloser;
     private final PlanMemoryQueue planMemoryQueue;
     private final Set<String> registeredEventTypes = new HashSet<>();
     private State state = State.NEW;
     private boolean isShell;
     private Driver driver = Driver.OTHER;
-    private boolean isShed;
     private ClientState client;
     private volatile ClientAdvisor advisor = new ClientAdvisor(new DriverRelease("", ""), "-");
 
@@ -98,10 +96,8 @@ final class ClientSession {
             InFlightUsage usage,
             ReadWindow readWindow,
             LinkProbe linkProbe,
-            Consumer<Boolean> readingSuspender,
-            Runnable idleCloser) {
+            Consumer<Boolean> readingSuspender) {
         this.server = server;
-        this.idleCloser = idleCloser;
         this.channel = channel;
         this.loop = channel.eventLoop();
         this.requests = new RequestTracker(
@@ -369,11 +365,6 @@ final class ClientSession {
             server.errors().countRefusal(error.code);
         }
         responses.writeMessage(streamId, traceId, sentResponse);
-        // The known drivers retry on a replica in another rack, and closing would fail their requests in transit.
-        if (!driver.isSupported() && !isShed && server.database().shouldShedClients()) {
-            isShed = true;
-            idleCloser.run();
-        }
     }
 
     private static Message createSupported() {

@@ -3,6 +3,7 @@ package io.rangeview.protocol;
 import com.datastax.oss.protocol.internal.ProtocolConstants.StatusChangeType;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.coordinator.Database;
 import io.rangeview.query.system.AdvertisedNode;
 import java.net.InetSocketAddress;
@@ -42,11 +43,19 @@ final class NodeStatusMonitor {
             newCounts.put(node.cqlAddress(), count);
             if (POLL_COUNTS_WITH_UP_EVENT.contains(count)) {
                 events.add(new StatusChangeEvent(StatusChangeType.UP, node.cqlAddress()));
-            } else if (count == 0 && previousCount > 0) {
+            } else if (count == 0 && previousCount > 0 && canServeAnyRange()) {
                 events.add(new StatusChangeEvent(StatusChangeType.DOWN, node.cqlAddress()));
             }
         }
         reachablePollCounts = newCounts;
         return events;
+    }
+
+    /** Otherwise this node may be the one that is cut off. Its DOWN events would make gocql leave every node that can serve it. */
+    private boolean canServeAnyRange() {
+        return database.getMetadata().ranges().stream()
+                .anyMatch(placement -> RangePlacement.isMajority(
+                        placement.getVoters(),
+                        nodeId -> nodeId == database.getLocalNodeId() || database.isReachable(nodeId)));
     }
 }

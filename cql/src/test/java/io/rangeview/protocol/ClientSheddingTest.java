@@ -18,15 +18,12 @@ final class ClientSheddingTest {
     private final TestCluster cluster = new TestCluster(1);
 
     @Test
-    void closesAConnectionAfterARefusalOnlyIfTheNodeShedsItsClients() throws IOException {
+    void keepsAConnectionOpenAfterARefusal() throws IOException {
         cluster.database.writeHandler = _ ->
                 CompletableFuture.failedFuture(new RequestException(RequestException.Kind.UNAVAILABLE, "no majority"));
         try (RawClient client = RawClient.connectAndStart(cluster.getAddress(1))) {
             assertThat(client.exchangeMessage(UPDATE)).isInstanceOf(Unavailable.class);
-            cluster.database.shouldShedClients = true;
-
             assertThat(client.exchangeMessage(UPDATE)).isInstanceOf(Unavailable.class);
-            client.assertClosedByServer();
         }
     }
 

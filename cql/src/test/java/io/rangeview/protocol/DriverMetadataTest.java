@@ -256,6 +256,20 @@ class DriverMetadataTest {
         }
     }
 
+    @Test
+    void reportsNoPeerAsDownWhileItCanServeNoRange() {
+        NodeStatusMonitor monitor = new NodeStatusMonitor(cluster.database.createNodeView(1));
+        cluster.database.getMetadata().members().stream()
+                .filter(member -> member.getId() != 1)
+                .forEach(member -> cluster.database.unreachableNodeIds.add(member.getId()));
+        assertThat(monitor.pollEvents()).isEmpty();
+
+        cluster.database.unreachableNodeIds.clear();
+        assertThat(monitor.pollEvents())
+                .isNotEmpty()
+                .allMatch(event -> ((StatusChangeEvent) event).changeType.equals("UP"));
+    }
+
     private void assertTokenMapMatchesRangeMap(CqlSession session) {
         TokenMap tokenMap = session.getMetadata().getTokenMap().orElseThrow();
         for (int key = 0; key < KEY_COUNT; key++) {

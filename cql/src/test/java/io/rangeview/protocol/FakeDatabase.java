@@ -54,7 +54,6 @@ final class FakeDatabase {
     volatile MemoryAccounts latestMemoryAccounts;
 
     volatile boolean defersConnections;
-    volatile boolean shouldShedClients;
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -102,11 +101,6 @@ final class FakeDatabase {
 
         NodeView(long nodeId) {
             this.nodeId = nodeId;
-        }
-
-        @Override
-        public boolean shouldShedClients() {
-            return shouldShedClients;
         }
 
         @Override

@@ -12,7 +12,6 @@ import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.transport.Channel;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -193,26 +192,6 @@ final class NodeReturnTest {
 
         cluster.waitFor(write);
         assertThat(write).isCompleted();
-    }
-
-    @Test
-    void shedsClientsOnlyIfItIsCutOffTogetherWithOtherNodes() {
-        ShipmentCluster sixNodes = new ShipmentCluster(1, 6, 8);
-        List<InetSocketAddress> addresses =
-                sixNodes.getMachines().stream().map(Machine::getAddress).toList();
-        Database database = sixNodes.waitFor(
-                sixNodes.call(sixNodes.getMachine(0), node -> CompletableFuture.completedFuture(node.getDatabase())));
-        sixNodes.getCluster()
-                .getNetwork()
-                .partition(
-                        List.of(addresses.get(0), addresses.get(3)),
-                        List.of(addresses.get(1), addresses.get(2), addresses.get(4), addresses.get(5)));
-        sixNodes.runFor(Duration.ofSeconds(2));
-        assertThat(database.shouldShedClients()).isTrue();
-
-        sixNodes.getCluster().getNetwork().isolate(addresses.getFirst());
-        sixNodes.runFor(Duration.ofSeconds(2));
-        assertThat(database.shouldShedClients()).isFalse();
     }
 
     @Test
