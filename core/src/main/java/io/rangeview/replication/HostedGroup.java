@@ -95,6 +95,7 @@ final class HostedGroup implements RaftGroup {
         node.setDiskStallDetector(host.availability()::isDiskStalled);
         node.setReadBarrier(this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
+        node.enableWitnessDeferral(host.availability()::getDistanceNanos);
         node.setReturnDetector(_ -> host.isDiskNeverRestored());
         // A new epoch has term 0. Raft takes no membership from a state machine that is behind the log's base.
         if (host.isDiskNeverRestored() && state.hardState().term() > 0) {

@@ -66,4 +66,9 @@ public final class NodeAvailability {
             connectedTickCount++;
         }
     }
+
+    /** See {@link Transport#getDistanceNanos}. */
+    long getDistanceNanos(long nodeId) {
+        return transport.getDistanceNanos(nodeId);
+    }
 }

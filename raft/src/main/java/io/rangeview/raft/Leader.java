@@ -13,6 +13,7 @@ final class Leader implements Role {
     private final LeadershipConfirmations confirmations;
     private final LeadershipTransfer transfer;
     private final VoterExclusion exclusion;
+    private final WitnessDeferral deferral;
     private final long termStartIndex;
     private boolean isHeartbeatDue = true;
     private boolean isVoter;
@@ -28,6 +29,7 @@ final class Leader implements Role {
         termStartIndex = replica.log.getLastIndex() + 1;
         replica.log.append(new Entry(termStartIndex, replica.getTerm(), EntryType.NO_OP, EMPTY_PAYLOAD));
         members = new MemberTable(replica);
+        deferral = new WitnessDeferral(replica, members);
         adoptMembership();
         confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
         transfer = new LeadershipTransfer(replica, members);
@@ -97,6 +99,12 @@ final class Leader implements Role {
         }
     }
 
+    void handleDisconnection(long nodeId) {
+        if (members.findStream(nodeId) != null) {
+            deferral.endDeferral();
+        }
+    }
+
     /** Sends a heartbeat to a member that has reconnected, to find what it has missed. */
     void handleReconnection(long nodeId) {
         ReplicationStream stream = members.findStream(nodeId);
@@ -134,12 +142,14 @@ final class Leader implements Role {
     public boolean handleTick(boolean isHeartbeatTick) {
         members.handleTick();
         transfer.handleTick(isHeartbeatTick);
+        boolean hasDeferralEnded = deferral.handleTick();
         if (!isHeartbeatTick) {
-            return false;
+            return hasDeferralEnded;
         }
         isHeartbeatDue = true;
         recentCommitIndex = commitIndexAtLastHeartbeat;
         commitIndexAtLastHeartbeat = replica.log.getCommitIndex();
+        deferral.handleHeartbeat(getCaughtUpIndex());
         replica.setReplicatedIndex(members.computeReplicatedIndex());
         if (!replica.getMembership().witnesses().isEmpty()) {
             members.announceRetention();
@@ -192,7 +202,7 @@ final class Leader implements Role {
             advanceExclusion();
         }
         for (ReplicationStream stream : members.getStreams()) {
-            if (members.isResponsive(stream)) {
+            if (members.isResponsive(stream) && (isHeartbeatDue || !deferral.isDeferred(stream))) {
                 stream.sendUpdates();
             }
         }
@@ -268,6 +278,7 @@ final class Leader implements Role {
 
     private void adoptMembership() {
         members.updateMembers();
+        deferral.endDeferral();
         isVoter = replica.getMembership().isVoter(replica.id);
     }
 

@@ -1,4 +1,5 @@
 package io.rangeview.raft;
+import java.util.function.LongUnaryOperator;
 
 import java.util.HashSet;
 import java.util.List;
@@ -336,6 +337,11 @@ public final class RaftNode {
         return replica.getRole() instanceof Leader leader && leader.isExclusionWaived(nodeId);
     }
 
+    /** Allows the {@link WitnessDeferral}. {@code distanceNanos} maps a node to what its distance adds to a round trip. A wrong answer costs only time. */
+    public void enableWitnessDeferral(LongUnaryOperator distanceNanos) {
+        replica.distanceNanos = distanceNanos;
+    }
+
     /** Sets the index of an entry that a leader must commit before it answers a read that arrives now. */
     public void setReadBarrier(LongSupplier readBarrier) {
         replica.readBarrier = readBarrier;
@@ -423,7 +429,9 @@ public final class RaftNode {
 
     /** Reports a lost connection. If the node is the leader, the full voters campaign one after another without delay. */
     public void handleDisconnection(long nodeId) {
-        if (nodeId == getLeaderId() && !isLeader()) {
+        if (replica.getRole() instanceof Leader leader) {
+            leader.handleDisconnection(nodeId);
+        } else if (nodeId == getLeaderId()) {
             List<Long> voters = getMembershipWithoutWitnesses().voters();
             int distance = voters.indexOf(replica.id) - voters.indexOf(nodeId) - 1;
             int rank = Math.floorMod(distance, Math.max(voters.size(), 1));

@@ -1,4 +1,5 @@
 package io.rangeview.raft;
+import java.util.function.LongUnaryOperator;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,10 @@ final class Replica {
     LongPredicate isConnected = _ -> false;
     /** See {@link RaftNode#setReturnDetector}. */
     LongPredicate isReturnExpected = _ -> false;
+
+    /** See {@link RaftNode#enableWitnessDeferral}. */
+    @Nullable
+    LongUnaryOperator distanceNanos;
 
     LongSupplier readBarrier = () -> 0;
 

@@ -54,6 +54,9 @@ final class SimulatedGroup {
     /** The probability of each of loss, duplication and a long delay. */
     double faultProbability;
 
+    /** The node that every leader takes as more distant than the others, or 0. It delays no message. */
+    long distantNodeId;
+
     int minDelayMillis = 1;
     int maxDelayMillis = 1;
     int minSyncMillis = 1;

@@ -100,6 +100,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
         node.setDiskStallDetector(group.stalledNodeIds::contains);
         node.setConnectionDetector(
                 nodeId -> (group.areProofsEnabled || group.knowsConnections) && group.isConnected(id, nodeId));
+        node.enableWitnessDeferral(nodeId -> nodeId == group.distantNodeId ? 1 : 0);
         node.setReturnDetector(group.returningNodeIds::contains);
         if (isDiskProven) {
             node.markDiskCurrent();
