@@ -105,7 +105,7 @@ public final class SendOrderChecker {
     private void checkMessage(ShardRuntime sender, long recipientId, Channel channel, byte[] bytes) {
         switch (channel) {
             case REQUEST -> checkCall(sender, recipientId, new ByteReader(bytes));
-            case CHAIN -> recordReport(recipientId, ChainReport.readFrom(new ByteReader(bytes)));
+            case CHAIN -> recordReport(sender.nodeId(), recipientId, ChainReport.readFrom(new ByteReader(bytes)));
             case FEED_SUBSCRIBER -> {
                 if (cluster.getMachines().size() <= Transport.MAX_PEER_COUNT_WITHOUT_DEFERRAL + 1) {
                     checkFrames(sender.nodeId(), SubscriberMessage.readFrom(new ByteReader(bytes)));
@@ -140,7 +140,10 @@ public final class SendOrderChecker {
         }
     }
 
-    private void recordReport(long recipientId, ChainReport report) {
+    private void recordReport(long senderId, long recipientId, ChainReport report) {
+        if (report.kind() == ChainReport.Kind.CHECK && isFencedSurvivor(senderId)) {
+            uncheckedRanges.set(report.range());
+        }
         if (Integer.valueOf(report.range()).equals(rangesByChain.get(report.chain()))) {
             reportedIndexes.merge(new Replica(recipientId, report.range()), report.index(), Math::max);
         }
@@ -163,9 +166,14 @@ public final class SendOrderChecker {
         }
         frameCheckCount++;
         long reportedIndex = reportedIndexes.getOrDefault(new Replica(sourceId, range), 0L);
-        if (position.cursor() > reportedIndex) {
+        if (position.cursor() > reportedIndex && !isFencedSurvivor(sourceId)) {
             throw new AssertionError("node " + sourceId + " has sent rows up to index " + position.cursor()
                     + " of range " + range + ", but has been sent chains only up to index " + reportedIndex);
         }
+    }
+
+    private boolean isFencedSurvivor(long nodeId) {
+        return cluster.getMachines().stream()
+                .anyMatch(machine -> machine.getDisk().getNodeId() == nodeId && machine.hasFencedSurvivor());
     }
 }
