@@ -353,6 +353,7 @@ public final class RaftHost {
     private void handleTick() {
         tickNumber++;
         availability.handleTick();
+        raftLog.setTurnIntervalNanos(runtime.loop().getPacingIntervalNanos());
         if (stallDetector.handleTick()) {
             announceDiskState();
         }

@@ -29,6 +29,11 @@ public interface EventLoop extends Executor {
     /** Counts appended log entries toward the load by which the loop may batch its input. Call it on the loop. */
     default void recordEntries(int entryCount) {}
 
+    /** Returns the shortest time between two turns at the present load, or 0. Call it on the loop. */
+    default long getPacingIntervalNanos() {
+        return 0;
+    }
+
     /** Returns the share of about the last 200 ms, from 0 to 1, in which the loop waited neither for input nor for its next turn. Thread-safe. */
     default double getUtilization() {
         return 0;

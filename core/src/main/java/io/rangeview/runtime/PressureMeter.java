@@ -25,6 +25,7 @@ public final class PressureMeter {
     private double meanUtilization;
     private volatile long windowStartNanos;
     private volatile double pressure;
+    private volatile double utilization;
 
     public PressureMeter(int cpuCount, long nowNanos) {
         this.cpuCount = cpuCount;
@@ -36,9 +37,8 @@ public final class PressureMeter {
         busyNanos += durationNanos;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            double utilization = (double) busyNanos / elapsedNanos / cpuCount;
-            meanUtilization +=
-                    (Math.min(utilization, 1) - meanUtilization) * Math.min(elapsedNanos / SMOOTHING_NANOS, 1);
+            utilization = Math.min((double) busyNanos / elapsedNanos / cpuCount, 1);
+            meanUtilization += (utilization - meanUtilization) * Math.min(elapsedNanos / SMOOTHING_NANOS, 1);
             double excess = meanUtilization - UNPRESSURED_UTILIZATION;
             pressure = Math.clamp(excess / (FULL_PRESSURE_UTILIZATION - UNPRESSURED_UTILIZATION), 0, 1);
             windowStartNanos = nowNanos;
@@ -49,5 +49,10 @@ public final class PressureMeter {
     /** Returns the pressure after the last window, or 0 if no task has ended since. */
     public double getPressure(long nowNanos) {
         return nowNanos - windowStartNanos < 2 * WINDOW_NANOS ? pressure : 0;
+    }
+
+    /** Returns the tasks' share of the CPUs' time in the last window, or 0 if no task has ended since. */
+    public double getUtilization(long nowNanos) {
+        return nowNanos - windowStartNanos < 2 * WINDOW_NANOS ? utilization : 0;
     }
 }

@@ -1,5 +1,4 @@
 package io.rangeview.raft;
-import java.util.function.LongUnaryOperator;
 
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

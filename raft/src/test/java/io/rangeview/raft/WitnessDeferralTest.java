@@ -37,7 +37,8 @@ class WitnessDeferralTest {
 
         assertThat(appendCounts[distantId]).isBetween(6, 7);
         assertThat(appendCounts[distantId == 4 ? 5 : 4]).isEqualTo(COMMAND_COUNT);
-        assertThat(group.getNode(distantId).getDurableIndex()).isEqualTo(group.getNode(1).getLastIndex());
+        assertThat(group.getNode(distantId).getDurableIndex())
+                .isEqualTo(group.getNode(1).getLastIndex());
     }
 
     @ParameterizedTest

@@ -30,6 +30,7 @@ final class InlineBudget {
             return SHARED_CPU_BUDGET_NANOS;
         }
         double maxUtilization = urgency == Urgency.HIGH ? MAX_URGENT_UTILIZATION : MAX_OTHER_UTILIZATION;
-        return (long) (MAX_BUDGET_NANOS * Math.clamp((maxUtilization - utilization) / UTILIZATION_SPAN, 0, 1));
+        return (long) (MAX_BUDGET_NANOS
+                * Ramp.computeFraction(utilization, maxUtilization, maxUtilization - UTILIZATION_SPAN));
     }
 }

@@ -9,12 +9,12 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
+import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.EventLoop;
 import io.rangeview.runtime.Stage;
 import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.runtime.Urgency;
-import io.rangeview.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,12 +44,14 @@ public final class NettyEventLoop implements EventLoop {
     private final StageTimes stageTimes = new StageTimes();
     private final UtilizationMeter utilizationMeter = new UtilizationMeter(System.nanoTime());
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
-    private final TurnPacer pacer = new TurnPacer(System.nanoTime());
+    private final TurnPacer pacer;
+    private final LoadEstimator load;
     private final Runnable drainTask = this::drainTasks;
     private final RepeatingTasks repeatingTasks = new RepeatingTasks(this);
 
     /** @param cpuCount the CPUs for this loop and its workers */
-    public NettyEventLoop(String threadName, double cpuCount, SocketProvider socketProvider, FailStop failStop) {
+    public NettyEventLoop(
+            String threadName, double cpuCount, CpuMeter cpuMeter, SocketProvider socketProvider, FailStop failStop) {
         ThreadFactory threadFactory = task -> {
             Thread thread = new FastThreadLocalThread(
                     () -> {
@@ -64,6 +66,8 @@ public final class NettyEventLoop implements EventLoop {
         this.socketProvider = socketProvider;
         this.failStop = failStop;
         this.cpuCount = cpuCount;
+        this.pacer = new TurnPacer(cpuMeter.getCpuCount(), System.nanoTime());
+        this.load = new LoadEstimator(cpuMeter, cpuCount);
     }
 
     @Override
@@ -131,14 +135,18 @@ public final class NettyEventLoop implements EventLoop {
         return stageTimes;
     }
 
-    /** Sets the size of the cluster by which turns are paced. Call it on the loop. */
-    public void setNodeCount(int nodeCount) {
-        pacer.setNodeCount(nodeCount);
+    @Override
+    public long getPacingIntervalNanos() {
+        return pacer.getIntervalNanos();
     }
 
-    /** Makes the pressure on {@code workers} count toward the load by which turns are paced. */
-    void setPacingWorkers(WorkerPool workers) {
-        execute(() -> pacer.setWorkerPressure(workers::getPressure));
+    /** Starts to pace the turns by the load of this loop and its foreground {@code workers}, and to report that load as their pressure. */
+    void startPacing(ThreadWorkerPool workers) {
+        scheduleRepeatedly(LoadEstimator.SAMPLE_INTERVAL_NANOS, () -> {
+            load.addSample(getUtilization(), workers.getBusyWorkerCount(), pacer.hasBatchableRate());
+            workers.setMinPressure(load.getPressure());
+            pacer.setLoad(load.getBusyShare(), load.getLoopUtilization(), workers.getPressure());
+        });
     }
 
     /** Returns the loop on which to register this shard's channels. */

@@ -3,9 +3,12 @@ package io.rangeview.runtime.netty;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.ClusterClock;
+import io.rangeview.runtime.CpuMeter;
+import io.rangeview.runtime.LinuxCpuMeter;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,11 +44,14 @@ public final class NettyRuntime {
         Clock clock = new SystemClock();
         ClusterClock clusterClock = new ClusterClock(clock);
         int loopCount = Math.min(shardCount, maxLoopCount);
-        double cpusPerLoop = (double) Runtime.getRuntime().availableProcessors() / loopCount;
+        // The loops have a meter of their own, so that no thread of a low priority holds its lock.
+        CpuMeter cpuMeter = new LinuxCpuMeter(clock, Path.of("/"));
+        double cpusPerLoop = (double) cpuMeter.getCpuCount() / loopCount;
         int cpuCount = Math.max(2, (int) cpusPerLoop);
         int shardsPerLoop = Math.ceilDiv(shardCount, loopCount);
         for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-            NettyEventLoop loop = new NettyEventLoop("shard" + loopIndex, cpusPerLoop, socketProvider, failStop);
+            NettyEventLoop loop =
+                    new NettyEventLoop("shard" + loopIndex, cpusPerLoop, cpuMeter, socketProvider, failStop);
             ThreadWorkerPool foreground = new ThreadWorkerPool(
                     "foreground" + loopIndex,
                     MAX_FOREGROUND_THREADS_PER_SHARD * shardsPerLoop,
@@ -60,7 +66,7 @@ public final class NettyRuntime {
                     ThreadPriority.BACKGROUND,
                     loop,
                     failStop);
-            loop.setPacingWorkers(foreground);
+            loop.startPacing(foreground);
             loops.add(loop);
             pools.add(foreground);
             pools.add(background);

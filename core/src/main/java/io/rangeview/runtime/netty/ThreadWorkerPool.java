@@ -58,8 +58,9 @@ final class ThreadWorkerPool implements WorkerPool {
     private final EventLoop loop;
     private final FailStop failStop;
     private final PressureMeter pressureMeter;
+    private volatile double minPressure;
 
-    // The lock guards all mutable fields.
+    // The lock guards all further mutable fields.
     private final Object lock = new Object();
     private final PriorityQueue<QueuedTask> queue = new PriorityQueue<>();
     private final List<Worker> workers = new ArrayList<>();
@@ -102,7 +103,17 @@ final class ThreadWorkerPool implements WorkerPool {
 
     @Override
     public double getPressure() {
-        return pressureMeter.getPressure(System.nanoTime());
+        return Math.max(minPressure, pressureMeter.getPressure(System.nanoTime()));
+    }
+
+    /** Accounts for the work that the loop does in the workers' stead. */
+    void setMinPressure(double pressure) {
+        minPressure = pressure;
+    }
+
+    /** Returns the recent mean number of workers that run a task. */
+    double getBusyWorkerCount() {
+        return cpuCount * pressureMeter.getUtilization(System.nanoTime());
     }
 
     private <T> void enqueueTask(Urgency urgency, Supplier<T> task, Consumer<T> callback) {

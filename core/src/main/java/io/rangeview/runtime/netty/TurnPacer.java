@@ -1,49 +1,70 @@
 package io.rangeview.runtime.netty;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 
 /**
- * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it
- * carries, so under load it pays to let input accumulate. The interval follows the rate of outgoing messages and
- * log entries, and is zero at the rates that a few clients cause. Expensive writes saturate a node at such a rate too,
- * so the interval also follows the pressure on the workers. Not thread-safe.
+ * Chooses the shortest time between two turns of an event loop. A turn costs system calls and thread wake-ups whatever it carries, and a write waits
+ * for about six turns. So pacing trades latency for CPU time, and does so only where CPU time is scarce. Not thread-safe.
  *
- * <p>The same rate on each node of a larger cluster takes more clients, and its messages go to more sockets. So pacing starts
- * earlier there, and the interval is up to twice as long. See journal/design/packets-and-turns.md.
+ * <ul>
+ *   <li>The interval is zero while the node's CPUs are less than a third busy, and is longest when few are idle.
+ *   <li>A loop that fills up while other CPUs are idle gets a short interval, which leaves it time to apply entries.
+ *   <li>The rate of messages and log entries limits the interval, because a few clients have nothing to batch.
+ * </ul>
+ *
+ * See journal/design/pacing-by-load.md.
  */
 final class TurnPacer {
-    private static final long SMALL_CLUSTER_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-    private static final double SMALL_CLUSTER_NODE_COUNT = 6;
-    /** Keeps the start of pacing above the message rate of an idle node. */
-    private static final double MAX_SIZE_FACTOR = 8;
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final double UNPACED_BUSY_SHARE = 1.0 / 3;
+    private static final double MAX_FULLY_PACED_BUSY_SHARE = 0.85;
+
+    /** Flushes, collections and the log's syncs come in bursts that need most of a CPU, however many the node has. */
+    private static final double RESERVED_CPUS = 0.55;
+
+    private static final long BUSY_LOOP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final double UNPACED_LOOP_UTILIZATION = 0.5;
+    private static final double BUSY_LOOP_UTILIZATION = 0.8;
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final double UNPACED_MESSAGES_PER_SECOND = 15_000;
-    private static final double SATURATED_MESSAGES_PER_SECOND = 45_000;
+    private static final double UNPACED_MESSAGES_PER_SECOND = 8_000;
+    private static final double FULLY_PACED_MESSAGES_PER_SECOND = 24_000;
+
     /** The group messages and frames of an entry share their messages with other entries, the more so the longer the turns are. */
     private static final long MESSAGES_PER_ENTRY = 4;
 
     /** Shorter waits are below the resolution of the kernel's timers. */
     private static final long MIN_DELAY_NANOS = 60_000;
 
-    private DoubleSupplier workerPressure = () -> 0;
-    private double sizeFactor = 1;
+    private final double fullyPacedBusyShare;
     private long windowStartNanos;
     private long windowMessageCount;
-    private long intervalNanos;
+    private long loadIntervalNanos;
+    private long rateIntervalNanos;
+    private long pressureIntervalNanos;
     private long turnStartNanos;
 
-    TurnPacer(long nowNanos) {
+    /** @param cpuCount that of the whole node */
+    TurnPacer(int cpuCount, long nowNanos) {
+        fullyPacedBusyShare = Math.min(MAX_FULLY_PACED_BUSY_SHARE, 1 - RESERVED_CPUS / cpuCount);
         windowStartNanos = nowNanos;
     }
 
-    void setNodeCount(int nodeCount) {
-        sizeFactor = Math.clamp(Math.pow(nodeCount / SMALL_CLUSTER_NODE_COUNT, 2), 1, MAX_SIZE_FACTOR);
+    /**
+     * @param busyShare that of the node's CPUs, from 0 to 1
+     * @param pressure see {@link io.rangeview.runtime.WorkerPool#getPressure}. Expensive writes saturate a node at any message rate
+     */
+    void setLoad(double busyShare, double loopUtilization, double pressure) {
+        double scarcity = Ramp.computeFraction(busyShare, UNPACED_BUSY_SHARE, fullyPacedBusyShare);
+        double loopLoad = Ramp.computeFraction(loopUtilization, UNPACED_LOOP_UTILIZATION, BUSY_LOOP_UTILIZATION);
+        loadIntervalNanos =
+                (long) Math.max(scarcity * scarcity * MAX_INTERVAL_NANOS, loopLoad * BUSY_LOOP_INTERVAL_NANOS);
+        pressureIntervalNanos = (long) (pressure * MAX_INTERVAL_NANOS / 2);
     }
 
-    void setWorkerPressure(DoubleSupplier pressure) {
-        workerPressure = pressure;
+    /** Returns whether the message rate allows any pacing, so that the load is worth measuring. */
+    boolean hasBatchableRate() {
+        return rateIntervalNanos > 0;
     }
 
     void recordMessage() {
@@ -59,17 +80,21 @@ final class TurnPacer {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             double messagesPerSecond = windowMessageCount * 1e9 / elapsedNanos;
-            double load = (messagesPerSecond * sizeFactor - UNPACED_MESSAGES_PER_SECOND)
-                    / (SATURATED_MESSAGES_PER_SECOND - UNPACED_MESSAGES_PER_SECOND);
-            double fraction = Math.clamp(load, workerPressure.getAsDouble(), 1);
-            intervalNanos = (long) (fraction * Math.min(sizeFactor, 2) * SMALL_CLUSTER_INTERVAL_NANOS);
+            rateIntervalNanos = (long) (MAX_INTERVAL_NANOS
+                    * Ramp.computeFraction(
+                            messagesPerSecond, UNPACED_MESSAGES_PER_SECOND, FULLY_PACED_MESSAGES_PER_SECOND));
             windowStartNanos = nowNanos;
             windowMessageCount = 0;
         }
     }
 
+    long getIntervalNanos() {
+        return Math.max(Math.min(loadIntervalNanos, rateIntervalNanos), pressureIntervalNanos);
+    }
+
     /** Returns how long the next turn should wait. */
     long getDelayNanos(long nowNanos) {
+        long intervalNanos = getIntervalNanos();
         long delayNanos = intervalNanos == 0 ? 0 : intervalNanos - (nowNanos - turnStartNanos);
         return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
     }

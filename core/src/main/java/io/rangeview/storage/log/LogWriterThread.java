@@ -27,6 +27,10 @@ final class LogWriterThread {
         thread = Thread.ofPlatform().name("raft-log").daemon().start(() -> writeUntilStopped(log));
     }
 
+    void setTurnIntervalNanos(long intervalNanos) {
+        pacer.setTurnIntervalNanos(intervalNanos);
+    }
+
     void wake() {
         wakeSignals.release();
     }

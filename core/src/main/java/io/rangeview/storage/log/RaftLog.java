@@ -50,6 +50,9 @@ public interface RaftLog {
      */
     void requestSync(Executor executor, Runnable callback);
 
+    /** States how far apart the turns of an event loop now are. The time between syncs follows it. */
+    void setTurnIntervalNanos(long intervalNanos);
+
     /**
      * Makes the next sync also store the sync count outside the segments, before its callbacks run, so that a later start detects
      * the loss of any earlier change. It costs a second sync.

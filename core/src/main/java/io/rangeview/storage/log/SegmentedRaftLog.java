@@ -218,6 +218,13 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     }
 
     @Override
+    public void setTurnIntervalNanos(long intervalNanos) {
+        if (writerThread != null) {
+            writerThread.setTurnIntervalNanos(intervalNanos);
+        }
+    }
+
+    @Override
     public synchronized void release(int groupId, long durableIndex, long replicatedIndex) {
         GroupIndex group = state.findGroup(groupId);
         if (group != null) {

@@ -163,7 +163,6 @@ public final class NettyTransport implements Transport {
     void handleTick() {
         connectionManager.handleTick();
         localQueue.shrinkBuffers();
-        loop.setNodeCount(peers.getConnectionCount() + 1);
     }
 
     private void sendLocally(Channel channel, Encodable message) {

@@ -1,50 +1,79 @@
 package io.rangeview.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TurnPacerTest {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final TurnPacer pacer = new TurnPacer(0);
+    private TurnPacer pacer = new TurnPacer(2, 0);
 
     @Test
     void doesNotDelayTurnsAtTheRateOfFewClients() {
-        finishWindow(1, 1000);
+        pacer.setLoad(1, 1, 0);
+        finishWindow(1, 800);
+
         assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isZero();
+        assertThat(pacer.hasBatchableRate()).isFalse();
     }
 
     @Test
     void delaysTheRestOfTheIntervalUnderLoadAndStopsWhenTheLoadEnds() {
+        pacer.setLoad(1, 1, 0);
         finishWindow(1, 10_000);
-        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 100_000)).isEqualTo(400_000);
-        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 600_000)).isZero();
+
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 100_000)).isEqualTo(900_000);
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS + 1_100_000)).isZero();
+
         finishWindow(2, 0);
         assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isZero();
     }
 
     @Test
     void delaysTurnsWhileFewMessagesCarryManyEntries() {
+        pacer.setLoad(1, 1, 0);
         pacer.recordEntries(1200);
         finishWindow(1, 200);
-        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(500_000);
+
+        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 0.33, 0",
+        "1, 0.45, 1000",
+        "2, 0.33, 0",
+        "2, 0.53, 252",
+        "2, 0.73, 1000",
+        "8, 0.59, 247",
+        "8, 0.85, 1000"
+    })
+    void followsTheBusyShareOfTheCpus(int cpuCount, double busyShare, long expectedMicros) {
+        pacer = new TurnPacer(cpuCount, 0);
+        pacer.setLoad(busyShare, 0.3, 0);
+        finishWindow(1, 10_000);
+
+        assertThat(pacer.getIntervalNanos()).isCloseTo(expectedMicros * 1000, within(1000L));
     }
 
     @Test
-    void pacesALargeClusterFromALowerRateAndWithABoundedInterval() {
-        pacer.setNodeCount(300);
-        finishWindow(1, 90);
-        assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isZero();
-        finishWindow(2, 1200);
-        assertThat(pacer.getDelayNanos(2 * WINDOW_NANOS)).isEqualTo(1_000_000);
+    void pacesABusyLoopBrieflyWhileOtherCpusAreIdle() {
+        pacer.setLoad(0.1, 0.9, 0);
+        finishWindow(1, 10_000);
+
+        assertThat(pacer.getIntervalNanos()).isEqualTo(300_000);
     }
 
     @Test
     void pacesAtALowMessageRateWhileTheWorkersAreUnderPressure() {
-        pacer.setWorkerPressure(() -> 0.5);
-        finishWindow(1, 1000);
+        pacer.setLoad(0, 0, 0.5);
+        finishWindow(1, 500);
+
         assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isEqualTo(250_000);
     }
 

@@ -3,6 +3,8 @@ package io.rangeview.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SyncPacerTest {
     private final SyncPacer pacer = new SyncPacer(2_000_000);
@@ -20,6 +22,15 @@ final class SyncPacerTest {
 
         assertThat(pacer.getDelayNanos(500_000)).isEqualTo(1_500_000);
         assertThat(pacer.getDelayNanos(2_000_000)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 500000", "300000, 900000", "1000000, 2000000"})
+    void followsTheTurnIntervalWithinItsBounds(long turnIntervalNanos, long expectedNanos) {
+        recordSyncs(50);
+        pacer.setTurnIntervalNanos(turnIntervalNanos);
+
+        assertThat(pacer.getDelayNanos(0)).isEqualTo(expectedNanos);
     }
 
     @Test

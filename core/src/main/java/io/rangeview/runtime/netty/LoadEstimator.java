@@ -1,0 +1,57 @@
+package io.rangeview.runtime.netty;
+
+import io.rangeview.runtime.CpuMeter;
+import java.util.concurrent.TimeUnit;
+
+/** How scarce CPU time is for one event loop and its workers, as a mean over about a second. Not thread-safe. */
+final class LoadEstimator {
+    static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Pacing lowers the load that it follows, so a faster mean would oscillate. */
+    private static final double SMOOTHING_FACTOR = 0.15;
+
+    /** The shares of their CPUs between which the loop and its foreground workers leave too little for the store's threads. */
+    private static final double UNPRESSURED_SHARE = 0.6;
+
+    private static final double FULL_PRESSURE_SHARE = 0.8;
+
+    private final CpuMeter cpuMeter;
+    private final double cpuCount;
+    private double foregroundShare;
+    private double busyShare;
+    private double loopUtilization;
+
+    /** @param cpuCount the CPUs for the loop and its workers */
+    LoadEstimator(CpuMeter cpuMeter, double cpuCount) {
+        this.cpuMeter = cpuMeter;
+        this.cpuCount = cpuCount;
+    }
+
+    /**
+     * @param busyWorkerCount the mean number of foreground workers that run a task
+     * @param measuresCpus whether to include the rest of the machine, which costs as much as several turns
+     */
+    void addSample(double newLoopUtilization, double busyWorkerCount, boolean measuresCpus) {
+        double newForegroundShare = Math.min(1, (newLoopUtilization + busyWorkerCount) / cpuCount);
+        double idleShare = measuresCpus ? cpuMeter.measureIdleShare() : 0;
+        // An idle share of 0 may mean that it is unknown. If it is true, the foreground's elapsed time grows as well.
+        double newBusyShare = idleShare == 0 ? newForegroundShare : 1 - idleShare;
+        foregroundShare += SMOOTHING_FACTOR * (newForegroundShare - foregroundShare);
+        busyShare += SMOOTHING_FACTOR * (newBusyShare - busyShare);
+        loopUtilization += SMOOTHING_FACTOR * (newLoopUtilization - loopUtilization);
+    }
+
+    /** Returns the busy share of the node's CPUs, including the kernel and other processes. */
+    double getBusyShare() {
+        return busyShare;
+    }
+
+    double getLoopUtilization() {
+        return loopUtilization;
+    }
+
+    /** Returns the pressure of the loop and the workers together. Other work does not count, because pressure adds view lag. */
+    double getPressure() {
+        return Ramp.computeFraction(foregroundShare, UNPRESSURED_SHARE, FULL_PRESSURE_SHARE);
+    }
+}

@@ -1,0 +1,25 @@
+package io.rangeview.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.rangeview.runtime.Urgency;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InlineBudgetTest {
+    @ParameterizedTest
+    @CsvSource({
+        "LOW, 0.5, 2, 500",
+        "LOW, 0.7, 2, 250",
+        "LOW, 0.8, 2, 0",
+        "HIGH, 0.75, 2, 500",
+        "HIGH, 0.95, 2, 0",
+        "LOW, 1, 1, 2000"
+    })
+    void shrinksAsTheLoopFillsUpUnlessTheWorkersShareItsCpu(
+            Urgency urgency, double utilization, double cpuCount, long expectedMicros) {
+        assertThat(InlineBudget.computeBudgetNanos(urgency, utilization, cpuCount))
+                .isCloseTo(expectedMicros * 1000, within(1L));
+    }
+}
