@@ -24,6 +24,7 @@ describes today's.
 - [A restart beside a death](design/restart-beside-a-death.md)
 - [The fenced survivor](design/fenced-survivor.md)
 - [Partial proofs](design/partial-proofs.md)
+- [The replacement's log](design/replacement-log.md)
 - [Leadership follows health](design/leadership-by-health.md)
 - [Cluster time](design/cluster-time.md)
 - [Stopped clocks](design/stopped-clocks.md)

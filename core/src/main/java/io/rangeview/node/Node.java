@@ -87,11 +87,12 @@ public final class Node {
                 .anyMatch(replica -> replica.getVerifier().hasUnresolvedMismatch());
     }
 
-    /** Returns whether a replica serves reads without a leader. Only a simulation, which has one thread, may call this. */
-    public boolean hasFencedSurvivor() {
+    /** Returns the Raft groups of the base replicas. Only the single-threaded simulation may call this. */
+    public List<RaftGroup> listReplicaGroups() {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicas().listMembers().stream())
-                .anyMatch(member -> member.getRaftGroup().isFencedSurvivor());
+                .map(RangeMember::getRaftGroup)
+                .toList();
     }
 
     public CompletableFuture<NodeStatus> getLocalStatus() {

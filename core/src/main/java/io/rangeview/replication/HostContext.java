@@ -18,4 +18,5 @@ record HostContext(
         TurnScheduler scheduler,
         EntryBudget entryBudget,
         BackgroundLoads backgroundLoads,
+        ReplacementLogLimit replacementLogLimit,
         IntConsumer leadershipListener) {}

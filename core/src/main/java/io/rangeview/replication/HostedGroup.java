@@ -45,6 +45,7 @@ final class HostedGroup implements RaftGroup {
 
     private final QuorumWait quorumWait;
     private final LogCopier logCopier;
+    private final ReplacementLogLimit.Share replacementLog;
     private long appliedIndex;
     private long durableIndex;
     private long announcedTerm;
@@ -102,6 +103,7 @@ final class HostedGroup implements RaftGroup {
             node.markDiskCurrent();
         }
         quorumWait.verifySoleVoter(node);
+        replacementLog = host.replacementLogLimit().new Share();
         logCopier = new LogCopier(host, groupId, node, log, this::sendExtension);
         appliedIndex = applied.index();
         durableIndex = applied.index();
@@ -148,6 +150,24 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public void setReplacementLogStart(long index) {
+        if (host.featureVersion().getAsInt() >= FeatureVersions.DATA_PATH) {
+            node.setReplacementLogStart(index);
+            replacementLog.setCounting(index != RaftNode.NO_REPLACEMENT_LOG);
+        }
+    }
+
+    @Override
+    public boolean hasLoggingReplacement() {
+        return isOpen && node.hasLoggingReplacement();
+    }
+
+    @Override
+    public boolean hasRoomForReplacementLog() {
+        return replacementLog.hasRoom();
+    }
+
+    @Override
     public boolean isMembershipCommitted() {
         return node.isMembershipCommitted();
     }
@@ -184,6 +204,7 @@ final class HostedGroup implements RaftGroup {
                     "command must have at most " + RaftHost.MAX_COMMAND_BYTES + " bytes, got " + command.length);
         }
         scheduleFlush();
+        replacementLog.addEntry(command.length);
         return isOpen ? node.proposeCommand(command) : -1;
     }
 
@@ -453,6 +474,7 @@ final class HostedGroup implements RaftGroup {
     void close() {
         node.prepareToClose();
         isOpen = false;
+        replacementLog.setCounting(false);
         loader.releaseBudget();
         reads.failReads();
         fencedReads.failReads();

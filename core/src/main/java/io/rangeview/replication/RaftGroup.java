@@ -3,6 +3,7 @@ package io.rangeview.replication;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.Membership;
+import io.rangeview.raft.RaftNode;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -28,6 +29,15 @@ public interface RaftGroup {
 
     /** Returns the committed index up to which a leader may acknowledge writes. With witnesses, two full replicas must have synced it. */
     long computeRedundantIndex();
+
+    /** See {@link RaftNode#setReplacementLogStart}. It has no effect before feature version 8. */
+    void setReplacementLogStart(long index);
+
+    /** Returns whether this replica leads, and the log of a replacement that has no rows yet holds the recent commits. */
+    boolean hasLoggingReplacement();
+
+    /** Returns whether the witnesses can keep further entries until the replacement has its rows. */
+    boolean hasRoomForReplacementLog();
 
     /** Returns whether {@link #getMembership} is committed and not joint. */
     boolean isMembershipCommitted();

@@ -59,6 +59,7 @@ public final class RaftHost {
     private final TurnScheduler scheduler;
     private final EntryBudget entryBudget;
     private final HostContext context;
+    private final RelocationDriver relocationDriver;
     private final Int2ObjectHashMap<HostedGroup> groups = new Int2ObjectHashMap<>();
     private IntConsumer leadershipListener = _ -> {};
     private Transport.MessageHandler attachmentHandler = (senderId, _) -> {
@@ -99,7 +100,9 @@ public final class RaftHost {
                 scheduler,
                 entryBudget,
                 new BackgroundLoads(runtime.backgroundWorkers()),
+                new ReplacementLogLimit(raftLog.getMaxBytes() / runtime.shardCount()),
                 groupId -> leadershipListener.accept(groupId));
+        relocationDriver = new RelocationDriver(context, raftLog);
         transport.setHandler(Channel.RAFT, this::handleBatch);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
@@ -386,6 +389,7 @@ public final class RaftHost {
         for (HostedGroup group : groups.values()) {
             group.maintainLog();
         }
+        relocationDriver.startIfDue();
         for (int groupId : raftLog.getBlockingGroupIds()) {
             HostedGroup group = groups.get(groupId);
             if (group != null) {

@@ -130,6 +130,19 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     }
 
     @Override
+    public void setReplacementLogStart(long index) {}
+
+    @Override
+    public boolean hasLoggingReplacement() {
+        return false;
+    }
+
+    @Override
+    public boolean hasRoomForReplacementLog() {
+        return true;
+    }
+
+    @Override
     public boolean isFencedSurvivor() {
         return false;
     }

@@ -14,6 +14,7 @@ final class Leader implements Role {
     private final LeadershipTransfer transfer;
     private final VoterExclusion exclusion;
     private final WitnessDeferral deferral;
+    private final ReplacementLogging replacements;
     private final long termStartIndex;
     private boolean isHeartbeatDue = true;
     private boolean isVoter;
@@ -34,6 +35,7 @@ final class Leader implements Role {
         confirmations = new LeadershipConfirmations(replica, members, termStartIndex);
         transfer = new LeadershipTransfer(replica, members);
         exclusion = new VoterExclusion(replica, members);
+        replacements = new ReplacementLogging(replica, members);
     }
 
     @Override
@@ -75,7 +77,15 @@ final class Leader implements Role {
     }
 
     long computeRedundantIndex() {
-        return members.computeRedundantIndex();
+        return Math.max(members.computeRedundantIndex(), replacements.computeLoggedIndex());
+    }
+
+    void setReplacementLogStart(long index) {
+        replacements.setSharedIndex(index);
+    }
+
+    boolean hasLoggingReplacement() {
+        return replacements.hasReplacementWith(getCaughtUpIndex());
     }
 
     long computePinnedIndex() {
@@ -153,6 +163,7 @@ final class Leader implements Role {
         replica.setReplicatedIndex(members.computeReplicatedIndex());
         if (!replica.getMembership().witnesses().isEmpty()) {
             members.announceRetention();
+            replacements.sendLogBases();
         }
         exclusion.requestConnections();
         removedTicks += isRemoved() ? replica.options.heartbeatTicks() : 0;

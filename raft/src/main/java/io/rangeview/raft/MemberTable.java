@@ -31,10 +31,12 @@ final class MemberTable {
     /** Follows the latest membership. A new stream starts at the log's last entry, which must not have been sent. */
     void updateMembers() {
         Membership membership = replica.getMembership();
+        boolean isFirstUpdate = streams.isEmpty();
         streams.removeIf(stream -> !membership.isMember(stream.followerId));
         for (long nodeId : membership.listMembers()) {
             if (nodeId != replica.id && findStream(nodeId) == null) {
                 streams.add(new ReplicationStream(replica, nodeId, replica.log.getLastIndex(), tickCount));
+                streams.getLast().firstIndex = isFirstUpdate ? 0 : replica.log.getLastIndex();
             }
         }
         for (ReplicationStream stream : streams) {

@@ -37,7 +37,7 @@ public sealed interface Message {
             boolean isLogStart)
             implements FromLeader {}
 
-    /** Gives a witness that lacks the base of the leader's log that position, which is all that a snapshot would give it. */
+    /** Gives a witness that lacks the base of the leader's log that position, which is all that a snapshot would give it. See also {@link ReplacementLogging}. */
     record LogBase(long term, AppliedPosition position) implements FromLeader {}
 
     /**

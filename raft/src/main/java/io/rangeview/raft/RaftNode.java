@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the caller declares its disk current with {@link #markDiskCurrent} or {@link #markVerified}, which a sole voter needs.
  */
 public final class RaftNode {
+    public static final long NO_REPLACEMENT_LOG = -1;
+
     private final Replica replica;
     private final ReplicaLog log;
     private long appliedIndex;
@@ -146,13 +148,29 @@ public final class RaftNode {
 
     /**
      * Returns the index up to which commands may be acknowledged. It is the commit index, unless the group has witnesses: two of the syncs
-     * must then be those of full voters, which only the leader knows.
+     * must then be those of full voters, or of a {@linkplain #setReplacementLogStart replacement}, which only the leader knows.
      */
     public long computeRedundantIndex() {
         if (getMembership().witnesses().isEmpty()) {
             return log.getCommitIndex();
         }
         return replica.getRole() instanceof Leader leader ? leader.computeRedundantIndex() : 0;
+    }
+
+    /**
+     * Tells a leader, for its term, that it is the only live full voter, so that learners log at once; see {@link ReplacementLogging}.
+     *
+     * @param index the last that another full voter is known to have applied, or {@link #NO_REPLACEMENT_LOG} to end that state
+     */
+    public void setReplacementLogStart(long index) {
+        if (replica.getRole() instanceof Leader leader) {
+            leader.setReplacementLogStart(index);
+        }
+    }
+
+    /** Returns whether this replica leads, and a replacement holds the recent commits. */
+    public boolean hasLoggingReplacement() {
+        return replica.getRole() instanceof Leader leader && leader.hasLoggingReplacement();
     }
 
     public long getUncommittedBytes() {
@@ -486,7 +504,16 @@ public final class RaftNode {
         if (message.term() > getTerm() || getLeaderId() != senderId) {
             replica.becomeFollower(message.term(), senderId);
         }
+        if (message instanceof Message.LogBase base && isEmptyLearner() && replica.lacksLogBase(base.position())) {
+            replica.adoptLogBase(base.position());
+            replica.output.requireSnapshot(base.position().index());
+        }
         replica.getRole().handleMessage(senderId, message);
+    }
+
+    /** One that has a snapshot may be about to be promoted, and must not acknowledge entries that it cannot apply. */
+    private boolean isEmptyLearner() {
+        return replica.witness == null && appliedIndex == 0 && !getMembership().isVoter(replica.id);
     }
 
     private void handleFenceMessage(long senderId, Message message) {

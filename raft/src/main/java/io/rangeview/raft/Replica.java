@@ -258,8 +258,13 @@ final class Replica {
         isVerified |= !hardState.isLogDiscarded();
     }
 
-    /** Acknowledges no index until the writes so far are durable. */
-    void withholdAcknowledgements() {
+    boolean lacksLogBase(AppliedPosition position) {
+        return position.index() > log.getCommitIndex() && !log.getTerms().contains(position.index(), position.term());
+    }
+
+    /** Continues the log after {@code position}, without a snapshot. It acknowledges no index until that is durable. */
+    void adoptLogBase(AppliedPosition position) {
+        log.restore(position);
         hardStateVersion++;
     }
 

@@ -16,6 +16,9 @@ final class ReplicationStream {
     final long followerId;
     final MemberProgress progress;
 
+    /** The entry that added the member, or 0 if an earlier leader did. */
+    long firstIndex;
+
     // The member's role in the latest membership.
     boolean isWitness;
     boolean isFullVoter;
@@ -132,7 +135,7 @@ final class ReplicationStream {
                         isAwaitingSnapshot));
     }
 
-    private void sendLogBase(LogPosition base) {
+    void sendLogBase(LogPosition base) {
         MembershipHistory memberships = replica.log.getMemberships();
         // A leader whose state machine is behind its log may not know a committed membership yet.
         if (!memberships.getCommitted().equals(Membership.EMPTY)) {

@@ -50,11 +50,9 @@ final class Witness {
 
     /** Continues the log after {@code position}, unless it contains that. */
     void handleLogBase(AppliedPosition position) {
-        ReplicaLog log = replica.log;
-        if (position.index() > log.getCommitIndex() && !log.getTerms().contains(position.index(), position.term())) {
+        if (replica.lacksLogBase(position)) {
             savePosition(position);
-            log.restore(position);
-            replica.withholdAcknowledgements();
+            replica.adoptLogBase(position);
         }
     }
 

@@ -48,6 +48,7 @@ final class SimulatedGroup {
     /** Whether a replica that restarts on its own disk can prove that, and replicas know their connections. */
     boolean areProofsEnabled;
 
+    boolean areSnapshotsDelayed;
     boolean knowsConnections;
     boolean isFencingEnabled;
 
@@ -129,10 +130,11 @@ final class SimulatedGroup {
         return snapshots.isEmpty() ? null : snapshots.get(random.nextInt(snapshots.size()));
     }
 
-    /** Fails unless two full replicas have, at some time, synced the committed entry at {@code index}. */
-    void checkRedundancy(String action, long index) {
+    /** Fails unless two full replicas have, at some time, synced the committed entry at {@code index}, and with {@code needsSnapshot} all earlier ones too. */
+    void checkRedundancy(String action, long index, boolean needsSnapshot) {
         long syncCount = replicas.stream()
                 .filter(replica -> !replica.isWitness() && replica.hasSynced(index))
+                .filter(replica -> !needsSnapshot || !replica.lacksSnapshot())
                 .count();
         if (index > 0 && syncCount < 2) {
             throw new AssertionError("redundancy: index " + index + " was " + action + " after " + syncCount

@@ -18,6 +18,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
     private final ArrayDeque<Read> fencedReads = new ArrayDeque<>();
     private final Set<LogPosition> syncedPositions = new HashSet<>();
     private long highestSnapshotIndex;
+    private long logBaseIndex;
     private DiskImage durableImage;
     private DiskImage currentImage;
     private RaftNode node;
@@ -52,6 +53,11 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
     /** Returns whether any of this node's disks has held the committed entry at {@code index}. */
     boolean hasSynced(long index) {
         return index <= highestSnapshotIndex || syncedPositions.contains(group.checker.getCommittedLogPosition(index));
+    }
+
+    /** Returns whether this learner logs after a {@link Message.LogBase}, and has no snapshot that the log continues. */
+    boolean lacksSnapshot() {
+        return logBaseIndex > highestSnapshotIndex;
     }
 
     RaftNode getNode() {
@@ -218,6 +224,9 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
 
     @Override
     public void resetLog(LogPosition base) {
+        if (!isWitness() && base.index() > applied.index()) {
+            logBaseIndex = base.index();
+        }
         write(image -> image.resetLog(base));
     }
 
@@ -231,7 +240,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
 
     @Override
     public void requireSnapshot(long minIndex) {
-        if (isPullingSnapshot) {
+        if (isPullingSnapshot || group.areSnapshotsDelayed) {
             return;
         }
         AppliedPosition snapshot = group.findSnapshot(minIndex);
@@ -335,12 +344,21 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
         if (isWitness()) {
             applied = applied.advanceToBase(currentImage.base); // It applies the rest only for the checker.
         }
-        applyCommittedEntries();
-        if (isWitness()) {
-            group.checkRedundancy("released by a witness", node.computeReleasableIndex(0));
-        } else if (!node.getMembership().witnesses().isEmpty()) {
-            group.checkRedundancy("acknowledged", node.computeRedundantIndex());
+        if (applied.index() < node.getBaseIndex() && lacksSnapshot()) {
+            requireSnapshot(node.getBaseIndex());
+        } else {
+            applyCommittedEntries();
         }
+        if (isWitness()) {
+            group.checkRedundancy("released by a witness", node.computeReleasableIndex(0), true);
+        } else if (!node.getMembership().witnesses().isEmpty() && !isUpToLogBase(node.computeRedundantIndex())) {
+            group.checkRedundancy("acknowledged", node.computeRedundantIndex(), false);
+        }
+    }
+
+    /** A learner acknowledges its log's base without that entry. No client still waits for so old an entry. */
+    private boolean isUpToLogBase(long index) {
+        return group.replicas.stream().anyMatch(replica -> replica.logBaseIndex == index);
     }
 
     private void applyCommittedEntries() {

@@ -66,7 +66,7 @@ final class EntryReader {
                 bytes = files.readRecord(location);
             }
             if (SegmentFormat.readRecord(new ByteReader(bytes)) instanceof LogRecord.Append append
-                    && append.groupId() == groupId
+                    && (append.groupId() == groupId || append.groupId() == ChunkedRelocator.SHADOW_GROUP_ID)
                     && append.entries().getFirst().index() <= span.firstIndex()
                     && append.entries().getLast().index() >= span.lastIndex()) {
                 return isTrimmed(location) ? null : append;

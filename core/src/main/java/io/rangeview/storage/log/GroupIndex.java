@@ -1,5 +1,6 @@
 package io.rangeview.storage.log;
 
+import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.storage.log.StoredGroup.TermStart;
@@ -14,7 +15,7 @@ final class GroupIndex {
     /** The live entries {@code [firstIndex, lastIndex]} of the record at {@code location}. */
     record Span(RecordLocation location, long firstIndex, long lastIndex) {}
 
-    private final RecordTable records = new RecordTable();
+    private RecordTable records = new RecordTable();
     private final List<TermStart> termStarts = new ArrayList<>();
     private final List<Entry> membershipEntries = new ArrayList<>();
     private StoredHardState hardState = StoredHardState.INITIAL;
@@ -30,6 +31,7 @@ final class GroupIndex {
     private long replicatedIndex;
     private long pinnedIndex = Long.MAX_VALUE;
     private long changeCount;
+    private long rewriteCount;
 
     /** Requires a first index of at most {@code lastIndex + 1}. Only recovery passes one at or below the base. */
     void append(long previousTerm, List<Entry> entries, RecordLocation location) {
@@ -37,6 +39,7 @@ final class GroupIndex {
         if (firstIndex <= baseIndex) {
             reset(firstIndex - 1, previousTerm);
         } else if (firstIndex <= lastIndex) {
+            rewriteCount++;
             records.truncate(records.countBeforeIndex(firstIndex));
             termStarts.removeIf(start -> start.index() >= firstIndex);
             membershipEntries.removeIf(entry -> entry.index() >= firstIndex);
@@ -66,6 +69,29 @@ final class GroupIndex {
         lastIndex = index;
         release(index, index);
         changeCount++;
+        rewriteCount++;
+    }
+
+    /** Replaces the entries with those of {@code source}, which end at the same index, and empties that. */
+    void takeEntries(GroupIndex source) {
+        if (source.lastIndex != lastIndex) {
+            throw new DecodingException(
+                    "relocated entries must end at index " + lastIndex + ", got " + source.lastIndex);
+        }
+        if (source.baseIndex < baseIndex) {
+            // Recovery has started from a checkpoint, which counts all earlier entries as released.
+            release(source.baseIndex, source.baseIndex);
+        }
+        records = source.records;
+        termStarts.clear();
+        termStarts.addAll(source.termStarts);
+        membershipEntries.clear();
+        membershipEntries.addAll(source.membershipEntries);
+        baseIndex = source.baseIndex;
+        baseTerm = source.baseTerm;
+        changeCount++;
+        source.records = new RecordTable();
+        source.reset(0, 0);
     }
 
     /** Forgets the entries in segments below {@code sequence}. */
@@ -175,6 +201,11 @@ final class GroupIndex {
     /** Returns a number that changes with every append and reset. */
     long getChangeCount() {
         return changeCount;
+    }
+
+    /** Returns a number that changes whenever an entry is replaced or discarded, other than by a trim. */
+    long getRewriteCount() {
+        return rewriteCount;
     }
 
     private long getLastIndexBefore(long sequence) {

@@ -46,6 +46,13 @@ final class GroupRelocator {
             group = Objects.requireNonNull(state.findGroup(groupId));
             changeCount = group.getChangeCount();
             firstIndex = group.getReleasedIndex() + 1;
+            // The records may also hold entries that are released or replaced.
+            List<GroupIndex.Span> spans = group.findSpans(firstIndex, Long.MAX_VALUE, 4L * maxBytes);
+            if (groupId == ChunkedRelocator.SHADOW_GROUP_ID
+                    || spans.isEmpty()
+                    || spans.getLast().lastIndex() < group.getLastIndex()) {
+                return 0;
+            }
         }
         List<Entry> entries = log.readEntries(groupId, firstIndex, Long.MAX_VALUE, maxBytes);
         synchronized (log) {

@@ -19,6 +19,7 @@ sealed interface LogRecord extends Encodable {
     int TRIM_TAG = 6;
     int CHECKPOINT_TAG = 7;
     int SAVE_GROUP_VALUE_TAG = 8;
+    int ADOPT_SHADOW_TAG = 9;
 
     /**
      * Consecutive entries that replace the group's entries from the first one on.
@@ -78,6 +79,14 @@ sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Replaces the group's entries with their copies in the shadow group, which becomes empty; see {@link ChunkedRelocator}. */
+    record AdoptShadow(int groupId) implements LogRecord {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(ADOPT_SHADOW_TAG).writeInt(groupId);
+        }
+    }
+
     record SaveNodeValue(long key, long value) implements LogRecord {
         @Override
         public void writeTo(ByteWriter writer) {
@@ -127,6 +136,7 @@ sealed interface LogRecord extends Encodable {
             case SAVE_GROUP_VALUE_TAG -> new SaveGroupValue(reader.readInt(), reader.readBytes());
             case SAVE_NODE_VALUE_TAG -> new SaveNodeValue(reader.readLong(), reader.readLong());
             case REMOVE_NODE_VALUE_TAG -> new RemoveNodeValue(reader.readLong());
+            case ADOPT_SHADOW_TAG -> new AdoptShadow(reader.readInt());
             case TRIM_TAG -> new Trim(reader.readVarLong());
             default -> throw new DecodingException("unexpected log record tag " + tag);
         };

@@ -25,6 +25,8 @@ final class LogState {
             case LogRecord.Reset reset -> getOrCreateGroup(reset.groupId()).reset(reset.index(), reset.term());
             case LogRecord.SaveGroupValue save ->
                 getOrCreateGroup(save.groupId()).setValue(save.value());
+            case LogRecord.AdoptShadow adopt ->
+                getOrCreateGroup(adopt.groupId()).takeEntries(getOrCreateGroup(ChunkedRelocator.SHADOW_GROUP_ID));
             case LogRecord.SaveNodeValue save -> nodeValues.put(save.key(), save.value());
             case LogRecord.RemoveNodeValue remove -> nodeValues.remove(remove.key());
             case LogRecord.Trim trim -> {

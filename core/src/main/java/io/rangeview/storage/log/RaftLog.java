@@ -95,6 +95,18 @@ public interface RaftLog {
      */
     List<Integer> getBlockingGroupIds();
 
+    /** Returns the size above which the log keeps no entry for a follower that does not respond. */
+    long getMaxBytes();
+
+    /**
+     * Returns whether a group's required entries hold the log above {@link #getMaxBytes}, and {@link #relocateChunk} should copy some of them
+     * to its end now. Both write records that a build without feature version 8 cannot read.
+     */
+    boolean prepareRelocation();
+
+    /** Call it once after each successful {@link #prepareRelocation}, and before the next. It blocks on the disk. */
+    void relocateChunk();
+
     /** Returns the number of syncs that this log has completed since it was created. A crash never lowers it. */
     long getSyncCount();
 

@@ -31,6 +31,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     private final RaftLogOptions options;
     private final EntryReader reader;
     private final GroupRelocator relocator;
+    private final ChunkedRelocator chunkedRelocator;
     private final SegmentFiles files;
     private final Runnable wakeWriter;
     private final @Nullable LogWriterThread writerThread;
@@ -81,6 +82,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         syncCountAtStart = syncCount.get();
         reader = new EntryReader(this, state, buffer, files);
         relocator = new GroupRelocator(this, state, buffer, options);
+        chunkedRelocator = new ChunkedRelocator(this, state, buffer, options);
     }
 
     /**
@@ -128,7 +130,8 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
 
     @Override
     public synchronized List<Integer> getGroupIds() {
-        return List.copyOf(state.getGroups().keySet());
+        return List.copyOf(
+                state.getGroups().tailMap(ChunkedRelocator.SHADOW_GROUP_ID + 1).keySet());
     }
 
     @Override
@@ -247,6 +250,21 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     public synchronized List<Integer> getBlockingGroupIds() {
         return buffer.findGroupsRequiringMoreThan(
                 Math.min(options.getTargetSegmentCount(), files.getSegmentCountLimit()));
+    }
+
+    @Override
+    public long getMaxBytes() {
+        return options.maxBytes();
+    }
+
+    @Override
+    public synchronized boolean prepareRelocation() {
+        return chunkedRelocator.prepareChunk();
+    }
+
+    @Override
+    public void relocateChunk() {
+        chunkedRelocator.relocateChunk();
     }
 
     @Override

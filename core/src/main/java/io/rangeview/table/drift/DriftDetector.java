@@ -168,6 +168,11 @@ public final class DriftDetector {
         return survivor.isActive();
     }
 
+    /** Returns whether the replica is a sole survivor that has passed its audit. */
+    public boolean isServingAlone() {
+        return survivor.isServing();
+    }
+
     /** Returns the last index at which the chains of a majority of the voters have matched this replica's. */
     public long getMajorityIndex() {
         return matches.getMajorityMatch().index();
@@ -332,6 +337,7 @@ public final class DriftDetector {
     }
 
     private void advanceSurvivor(long nowNanos) {
+        survivor.handleTick();
         if (!mayServeAlone()) {
             survivor.deactivate();
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * inactive -> auditing  entries are unconfirmed, and it is fenced, or it leads and the other replicas are unreachable or have reported no chain for 2 s
  * auditing -> serving   it has obtained a read index, no entry since the last match of a majority is an unmerged candidate,
  *                       and the rows match their digests if unconfirmed entries have changed any
- * any      -> inactive  another replica has matched all that it has served, or it may no longer serve alone
+ * any      -> inactive  another replica has matched all that it had served a tick ago, or it may no longer serve alone
  * </pre>
  *
  * <p>Invariant: the chain that it serves is no match. So it outvotes nobody, and a later audit covers all those entries.
@@ -29,6 +29,20 @@ final class SoleSurvivor {
     private Stage stage = Stage.INACTIVE;
     private @Nullable Long silenceStartNanos;
     private Match servedChain = Match.NONE;
+
+    /** Under writes, the served chain is always ahead of another replica's. So a match need only reach its index of the previous tick. */
+    private long requiredMatchIndex;
+
+    private long indexAtLastTick;
+
+    boolean isServing() {
+        return stage == Stage.SERVING;
+    }
+
+    void handleTick() {
+        requiredMatchIndex = indexAtLastTick;
+        indexAtLastTick = servedChain.index();
+    }
 
     boolean isActive() {
         return stage != Stage.INACTIVE;
@@ -72,7 +86,7 @@ final class SoleSurvivor {
     }
 
     void handleMatch(long index) {
-        if (index >= servedChain.index()) {
+        if (index >= (requiredMatchIndex == 0 ? servedChain.index() : requiredMatchIndex)) {
             deactivate();
         }
     }
@@ -80,5 +94,7 @@ final class SoleSurvivor {
     void deactivate() {
         stage = Stage.INACTIVE;
         servedChain = Match.NONE;
+        requiredMatchIndex = 0;
+        indexAtLastTick = 0;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.RaftNode;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.StateMachine;
@@ -327,6 +328,10 @@ public final class RangeMember implements StateMachine {
     }
 
     void handleTick() {
+        group.setReplacementLogStart(
+                replica != null && replica.getDriftDetector().isSoleSurvivor()
+                        ? replica.getDriftDetector().getConfirmedIndex()
+                        : RaftNode.NO_REPLACEMENT_LOG);
         if (replica != null) {
             replica.handleTick();
         } else if (receiver != null) {

@@ -20,6 +20,7 @@ import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
+import io.rangeview.table.drift.DriftDetector;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchlog.BatchLogDelivery;
@@ -164,7 +165,7 @@ public final class WriteProposer {
             refusal = findDiskRefusal(write);
         }
         if (refusal == null && write.kind().isRefusable()) {
-            refusal = replica.getDriftDetector().isSoleSurvivor() ? refuseAsSoleSurvivor(write.kind()) : findOverload();
+            refusal = lacksSecondLog() ? refuseAsSoleSurvivor(write.kind()) : findOverload();
         }
         if (refusal == null && replica.isDamaged() && write.findTableId().isPresent()) {
             refusal = findDamageRefusal(write.findTableId().getAsInt());
@@ -253,7 +254,8 @@ public final class WriteProposer {
 
     void handleTick() {
         redundancyWaiters.failExpired(environment.runtime().getNowNanos());
-        if (replica.getDriftDetector().isSoleSurvivor()) {
+        if (replica.getDriftDetector().isSoleSurvivor()
+                && !replica.getRaftGroup().hasLoggingReplacement()) {
             redundancyWaiters.failAll();
         }
         releaseCommittedSchemas();
@@ -489,6 +491,14 @@ public final class WriteProposer {
                 : new Reply.Retry(
                         new RequestException(RequestException.Kind.OVERLOADED, RequestException.Code.FULL_DISK, cause),
                         group.getLeaderId());
+    }
+
+    /** A sole survivor accepts writes once it has passed its audit, and while a replacement logs them. */
+    private boolean lacksSecondLog() {
+        DriftDetector detector = replica.getDriftDetector();
+        RaftGroup group = replica.getRaftGroup();
+        return detector.isSoleSurvivor()
+                && !(detector.isServingAlone() && group.hasLoggingReplacement() && group.hasRoomForReplacementLog());
     }
 
     /** Proofs wait for a transaction's parts, so a prepare fails at once, and as a timeout, which also aborts an earlier attempt of it. */

@@ -148,6 +148,19 @@ final class ClusterSimulationTest {
         assertThat(survivorCount).isPositive();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"LEDGER", "TRANSACTIONS"})
+    void replacementLogsKeepEveryPromise(Workload workload) {
+        long replacementCount = 0;
+        for (long seed = 0; seed < 3; seed++) {
+            ClusterSimulation simulation = new ClusterSimulation(Scenario.REPLACEMENT_LOGS, workload, seed);
+            simulation.run();
+            replacementCount += simulation.getCluster().getEventCounts().getOrDefault("logging_replacement", 0L);
+        }
+
+        assertThat(replacementCount).isPositive();
+    }
+
     @Test
     void oneSeedGivesOneTrace() {
         ClusterSimulation.Result result = new ClusterSimulation(Scenario.MIXED, 1).run();

@@ -56,5 +56,7 @@ public enum Fault {
     /** One disk or all are nearly full, full or without any space. */
     FULL_DISK,
     /** One node or a rack stops, a further node crashes or is cut off from the running ones, and the stopped ones return long before it. */
-    FAILURE_DURING_RESTART
+    FAILURE_DURING_RESTART,
+    /** As {@link #TWO_DEAD_NODES}, and no snapshot arrives for a long time afterwards. */
+    TWO_DEAD_NODES_WITHOUT_SNAPSHOTS
 }

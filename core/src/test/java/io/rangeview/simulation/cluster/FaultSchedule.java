@@ -7,6 +7,7 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.NodePhase;
+import io.rangeview.replication.RaftGroup;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.SimulatedProcess;
@@ -165,6 +166,7 @@ final class FaultSchedule {
             case FULL_DISK ->
                 (random.nextInt(3) == 0 ? cluster.getMachines() : List.of(machine)).forEach(this::fillDisk);
             case FAILURE_DURING_RESTART -> failNodeDuringRestart(machine);
+            case TWO_DEAD_NODES_WITHOUT_SNAPSHOTS -> destroyTwoNodesWithoutSnapshots(machine);
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
                 reportViewLag(
@@ -215,13 +217,31 @@ final class FaultSchedule {
                     machine.start();
                 }));
         simulator.schedule(latestDurationNanos, () -> {
-            if (cluster.getMachines().stream().anyMatch(Machine::hasFencedSurvivor)) {
+            if (cluster.getMachines().stream().anyMatch(machine -> machine.hasGroup(RaftGroup::isFencedSurvivor))) {
                 cluster.countEvent("fenced_survivor");
             }
             cluster.logEvent("end the failure of " + failed);
             activeFaultCount--;
             network.healPartitions();
             failed.start();
+        });
+    }
+
+    private void destroyTwoNodesWithoutSnapshots(Machine machine) {
+        long logCount = cluster.getLoggedEventCount();
+        replicaFaults.destroyTwoNodes(machine);
+        if (cluster.getLoggedEventCount() == logCount) {
+            return;
+        }
+        network.setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        activeFaultCount++;
+        simulator.schedule(random.nextLong(8000, 25_000) * MILLISECOND, () -> {
+            if (cluster.getMachines().stream().anyMatch(other -> other.hasGroup(RaftGroup::hasLoggingReplacement))) {
+                cluster.countEvent("logging_replacement");
+            }
+            cluster.logEvent("end the loss of snapshots");
+            activeFaultCount--;
+            network.setFilter((_, _, _, _) -> false);
         });
     }
 

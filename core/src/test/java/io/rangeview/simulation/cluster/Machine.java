@@ -11,6 +11,7 @@ import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.node.Node;
 import io.rangeview.node.NodeEnvironment;
 import io.rangeview.node.NodeStatus;
+import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.JitCompiler;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.simulation.SimulatedDisk;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,8 +230,8 @@ public final class Machine {
         return isNodeStarted && node.hasUnresolvedMismatch(range);
     }
 
-    boolean hasFencedSurvivor() {
-        return isRunning() && node.hasFencedSurvivor();
+    boolean hasGroup(Predicate<RaftGroup> filter) {
+        return isRunning() && node.listReplicaGroups().stream().anyMatch(filter);
     }
 
     boolean isSkipInjected() {

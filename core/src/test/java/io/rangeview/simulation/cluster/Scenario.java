@@ -95,7 +95,13 @@ enum Scenario {
     /** As {@link #MIXED_SITES}, with witnesses. */
     WITNESS_MIXED_SITES(Fault.values()),
     /** Fenced survivors serve reads, in any layout, while disks are restored and replicas move. */
-    FENCED_SURVIVORS(Fault.FAILURE_DURING_RESTART, Fault.OLD_DISK, Fault.ADD_NODE, Fault.SCHEMA_CHANGE);
+    FENCED_SURVIVORS(Fault.FAILURE_DURING_RESTART, Fault.OLD_DISK, Fault.ADD_NODE, Fault.SCHEMA_CHANGE),
+    /** Sole survivors accept writes that their replacements log, while nodes crash. */
+    REPLACEMENT_LOGS(Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS, Fault.CRASH, Fault.CONNECTION_RESET, Fault.SCHEMA_CHANGE);
+
+    /** Mixed scenarios omit these, which compose other faults. */
+    private static final Set<Fault> COMPOSED_FAULTS =
+            Set.of(Fault.FAILURE_DURING_RESTART, Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS);
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -116,7 +122,7 @@ enum Scenario {
                 || this == WITNESS_MIXED_SITES;
         return faults.stream()
                 .filter(fault -> hasFiveReplicas() || hasWitnesses() || !FIVE_VOTER_FAULTS.contains(fault))
-                .filter(fault -> !isMixed || fault != Fault.FAILURE_DURING_RESTART)
+                .filter(fault -> !isMixed || !COMPOSED_FAULTS.contains(fault))
                 .filter(fault -> hasSites() || !SITE_FAULTS.contains(fault))
                 .filter(fault -> !isMixed || (fault != Fault.LOST_MAJORITY && random.nextInt(3) == 0))
                 .toList();
@@ -156,7 +162,8 @@ enum Scenario {
     }
 
     private boolean hasWitnesses() {
-        return EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED_SITES).contains(this);
+        return this == REPLACEMENT_LOGS
+                || EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED_SITES).contains(this);
     }
 
     private boolean hasFiveReplicas() {

@@ -3,6 +3,7 @@ package io.rangeview.simulation.cluster;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.message.RangeRequest;
+import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.Reply;
 import io.rangeview.request.WriteKind;
 import io.rangeview.runtime.ShardRuntime;
@@ -174,6 +175,7 @@ public final class SendOrderChecker {
 
     private boolean isFencedSurvivor(long nodeId) {
         return cluster.getMachines().stream()
-                .anyMatch(machine -> machine.getDisk().getNodeId() == nodeId && machine.hasFencedSurvivor());
+                .anyMatch(machine ->
+                        machine.getDisk().getNodeId() == nodeId && machine.hasGroup(RaftGroup::isFencedSurvivor));
     }
 }

@@ -88,6 +88,11 @@ public final class ShipmentCluster {
                 featureVersion);
     }
 
+    public static ShipmentCluster createWithFeatureVersion(
+            ClusterIdentity identity, RaftLogOptions logOptions, int featureVersion) {
+        return new ShipmentCluster(1, identity, NodeOptions.DEFAULT, logOptions, SiteLayout.ONE_SITE, featureVersion);
+    }
+
     private ShipmentCluster(
             long seed,
             ClusterIdentity identity,

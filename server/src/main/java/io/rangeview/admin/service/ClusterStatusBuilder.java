@@ -439,7 +439,7 @@ final class ClusterStatusBuilder {
                                         range.witnesses().size()))
                         .toList());
         addRangeProblem(
-                "have one live replica, and refuse writes until another returns or a further node has copied them",
+                "have one live replica, and refuse writes until another returns or a further node logs or has copied them",
                 ranges.stream()
                         .filter(range -> !range.witnesses().isEmpty() && range.hasSingleCopy())
                         .toList());
