@@ -37,7 +37,10 @@ public interface StoreIterator extends AutoCloseable {
         return borrowValue().getRemaining();
     }
 
-    /** As {@link #borrowValue}, but the reader may end after {@code minBytes}, so that a large value need not be copied. */
+    /**
+     * As {@link #borrowValue}, but the reader may end after {@code minBytes}, so that a large value need not be copied. In {@link
+     * Family#CHANGE_LOG} its array stays valid while the snapshot is open, because a page of a change stream keeps parts of several records.
+     */
     default ByteReader borrowValuePrefix(int minBytes) {
         return borrowValue();
     }

@@ -263,7 +263,7 @@ public record BaseReader(
     private ReadOutcome readNewSnapshot(
             BaseReplica replica, ReadStart start, ReadRequest request, ReadThrottle.Read read) {
         long deleteVersion = replica.getPendingDeletes().getVersion();
-        StoreSnapshot snapshot = replica.getStore().openSnapshot();
+        StoreSnapshot snapshot = replica.getStore().openCachingSnapshot();
         ViewSnapshot retainedSnapshot = null;
         try {
             if (listSnapshotKeys(request).stream()

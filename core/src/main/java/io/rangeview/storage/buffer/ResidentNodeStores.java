@@ -48,7 +48,10 @@ public final class ResidentNodeStores implements AutoCloseable {
     /** The unflushed rows are the recently used ones, so they also serve as cache. */
     ResidentStore openBaseStore(DiskTier tier, long minCacheBytes, long maxCacheBytes) {
         long minBytes = minCacheBytes + checkpointBytes;
-        return openStore(tier, minBytes, maxCacheBytes + 2 * checkpointBytes, true, "base", BASE_THREAD_NAME);
+        ResidentStore store =
+                openStore(tier, minBytes, maxCacheBytes + 2 * checkpointBytes, true, "base", BASE_THREAD_NAME);
+        store.loadFirstRows();
+        return store;
     }
 
     ResidentStore openViewStore(DiskTier tier, long cacheBytes) {

@@ -7,6 +7,7 @@ import io.rangeview.storage.resident.LeafTree.CachePolicy;
 import io.rangeview.storage.resident.StoreState.Bypass;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -33,6 +34,7 @@ final class Evictor {
     private final int pageBytes;
     private final List<LeafTree> cachedTrees;
     private final ReentrantLock handLock = new ReentrantLock();
+    private final LongAdder evictionCount = new LongAdder();
     private int handTreeIndex;
     private byte[] handKey = Attachment.NO_BYTES;
 
@@ -62,6 +64,11 @@ final class Evictor {
         reorganizeLeaf(tree, leaf, key, requiredBytes);
         tree.unlatchLeaf(leaf);
         return false;
+    }
+
+    /** Returns how many rows were evicted for lack of capacity. */
+    long getEvictionCount() {
+        return evictionCount.sum();
     }
 
     /** Frees pages in proportion to {@code addedBytes}, if the pool is over its capacity. The caller holds no latch. */
@@ -163,9 +170,10 @@ final class Evictor {
         StoreState state = memory.getState();
         leaf.foldUseMask();
         dropGarbage(tree, leaf, leaf.findKey(key), state);
-        // A compaction must leave some room, or the next write repeats it.
-        int maxUsedBytes = pageBytes - requiredBytes - pageBytes / 64;
-        if (tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure()) {
+        // A compaction must leave some room, or the next write repeats it. One after a miss costs little beside that.
+        boolean evictsInLeaf = tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure();
+        int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (evictsInLeaf ? 64 : 8);
+        if (evictsInLeaf) {
             int writtenIndex = leaf.findKey(key);
             for (int index = 0; index < leaf.getRecordCount() && leaf.getUsedBytes() > maxUsedBytes; index++) {
                 if (index != writtenIndex && Tags.getUseCount(leaf.getTag(index)) <= MAX_COLD_USE_COUNT) {
@@ -173,9 +181,8 @@ final class Evictor {
                 }
             }
             for (int index = leaf.getRecordCount() - 1; index >= 0 && leaf.getUsedBytes() > maxUsedBytes; index--) {
-                long tag = leaf.getTag(index);
-                if (index != writtenIndex && Tags.getUseCount(tag) == 0 && isOutsideGaps(leaf, index, tag)) {
-                    tryEvictRecord(tree, leaf, index, state);
+                if (index != writtenIndex && Tags.getUseCount(leaf.getTag(index)) == 0) {
+                    evictUnusedRecord(tree, leaf, index, state);
                 }
             }
         }
@@ -183,6 +190,13 @@ final class Evictor {
             tree.compactLeaf(leaf);
         } else {
             tree.splitLeaf(leaf, key);
+        }
+    }
+
+    private void evictUnusedRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+        boolean isRow = tree.getFamily() == Family.ROWS && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION);
+        if (tryEvictRecord(tree, leaf, index, state) && isRow) {
+            evictionCount.increment();
         }
     }
 
@@ -262,14 +276,17 @@ final class Evictor {
             int useCount = Tags.getUseCount(tag);
             leaf.setTag(index, Tags.withUseCount(tag, Math.max(0, useCount - 1)));
             boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
-            if ((useCount == 0 && !hasShrunk) || isGarbage(tree, leaf, index)) {
+            if (isGarbage(tree, leaf, index)) {
                 tryEvictRecord(tree, leaf, index, state);
+            } else if (useCount == 0 && !hasShrunk) {
+                evictUnusedRecord(tree, leaf, index, state);
             }
         }
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
         tree.unlatchLeaf(leaf);
-        tree.repackLeaves(lowKey, pageBytes * 13 / 16, pageBytes * 31 / 32);
+        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 13 / 16;
+        tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
         handKey = Objects.requireNonNullElse(highKey, Attachment.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % cachedTrees.size() : handTreeIndex;
     }
@@ -279,7 +296,7 @@ final class Evictor {
         long tag = leaf.getTag(index);
         if (Tags.getDictionaryId(tag) != Tags.NO_DICTIONARY
                 || leaf.getCapacity(index) < MIN_COMPRESSED_BYTES
-                || Tags.hasFlag(tag, Tags.DELETION | Tags.GAP)
+                || Tags.hasFlag(tag, Tags.DELETION)
                 || !(Tags.hasFlag(tag, Tags.CACHED)
                         || Tags.getEpoch(tag) <= state.tier().evictableEpoch())
                 || tree.getFamily() != Family.ROWS

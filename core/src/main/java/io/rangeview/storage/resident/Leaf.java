@@ -36,7 +36,10 @@ final class Leaf extends LeafLatch {
     private static final int TAG_OFFSET = 8;
 
     /** A record that shrinks keeps up to this many bytes, to grow in place again. */
-    private static final int MAX_SPARE_BYTES = 24;
+    private static final int MAX_SPARE_BYTES = 48;
+
+    private static final int MAX_PREFETCHED_BYTES = 512;
+    private static final int TYPICAL_KEY_END = 40;
 
     private MemorySegment memory = MemorySegment.NULL;
     private int pageOffset;
@@ -143,15 +146,21 @@ final class Leaf extends LeafLatch {
 
     /** Returns the index of {@code key}, or the complement of the index at which it belongs. The leaf must contain that key. */
     int findKey(ByteSlice key) {
-        MemorySegment page = memory;
-        int skippedBytes = prefixLength;
-        int head = computeHead(key.getArray(), key.getOffset() + skippedBytes, key.getLength() - skippedBytes);
-        int lowIndex = 0;
-        int highIndex = recordCount;
-        while (lowIndex < highIndex) {
+        Prefetch.keepLoads(prefetchSlots());
+        return findPrefetchedKey(key);
+    }
+
+    /** As {@link #findKey}, if the slots are probably in the processor's cache. */
+    int findPrefetchedKey(ByteSlice key) {
+        int candidates = findCandidates(key);
+        int lowIndex = Prefetch.getStartIndex(candidates);
+        int highIndex = Prefetch.getEndIndex(candidates);
+        for (int step = 0; lowIndex < highIndex; step++) {
+            if (step % Prefetch.STEPS_PER_PREFETCH == 0) {
+                Prefetch.keepLoads(prefetchCandidates(Prefetch.packCandidates(lowIndex, highIndex)));
+            }
             int index = (lowIndex + highIndex) >>> 1;
-            int order = Integer.compareUnsigned(page.get(JAVA_INT_UNALIGNED, getSlot(index)), head);
-            order = order == 0 ? compareKey(index, key) : order;
+            int order = compareKey(index, key);
             if (order == 0) {
                 return index;
             } else if (order < 0) {
@@ -161,6 +170,43 @@ final class Leaf extends LeafLatch {
             }
         }
         return ~lowIndex;
+    }
+
+    /** Returns the {@linkplain Prefetch candidates} for {@code key}. It reads only slots. */
+    int findCandidates(ByteSlice key) {
+        int skippedBytes = prefixLength;
+        int head = computeHead(key.getArray(), key.getOffset() + skippedBytes, key.getLength() - skippedBytes);
+        int count = recordCount;
+        int startIndex = countHeadsBelow(Integer.toUnsignedLong(head), count);
+        if (startIndex + 1 < count && getHead(startIndex + 1) == head) {
+            int endIndex = countHeadsBelow(Integer.toUnsignedLong(head) + 1, count);
+            return Prefetch.packCandidates(startIndex, Math.max(startIndex, endIndex));
+        }
+        return Prefetch.packCandidates(
+                startIndex, startIndex + (startIndex < count && getHead(startIndex) == head ? 1 : 0));
+    }
+
+    long prefetchSlots() {
+        return prefetchBytes(0, recordCount * SLOT_BYTES);
+    }
+
+    /** A single candidate is probably the record that the caller copies or overwrites, so all of it is loaded. */
+    long prefetchCandidates(int candidates) {
+        int startIndex = Prefetch.getStartIndex(candidates);
+        int endIndex = Prefetch.getEndIndex(candidates);
+        if (endIndex - startIndex <= 1) {
+            return startIndex == endIndex
+                    ? 0
+                    : prefetchBytes(
+                            getRecordOffset(startIndex), Math.min(getCapacity(startIndex), MAX_PREFETCHED_BYTES));
+        }
+        MemorySegment page = memory;
+        long sum = 0;
+        for (int pivot = 1; pivot <= Prefetch.PIVOT_COUNT; pivot++) {
+            long offset = (long) pageOffset + getRecordOffset(Prefetch.getPivotIndex(startIndex, endIndex, pivot));
+            sum += page.get(JAVA_BYTE, offset) + page.get(JAVA_BYTE, offset + TYPICAL_KEY_END);
+        }
+        return sum;
     }
 
     /** Returns the number of records below {@code key}, which the leaf must contain. */
@@ -321,7 +367,7 @@ final class Leaf extends LeafLatch {
             firstRecordOffset -= size + spareBytes;
             memory.set(JAVA_CHAR_UNALIGNED, getSlot(index) + RECORD_OFFSET, (char) firstRecordOffset);
             setCapacity(index, size + spareBytes);
-        } else if (capacity - size > MAX_SPARE_BYTES) {
+        } else if (capacity - size > (spareBytes == 0 ? 0 : MAX_SPARE_BYTES)) {
             setCapacity(index, size);
         }
         long offset = (long) pageOffset + getRecordOffset(index);
@@ -398,6 +444,31 @@ final class Leaf extends LeafLatch {
 
     private long getSlot(int index) {
         return pageOffset + (long) index * SLOT_BYTES;
+    }
+
+    private int getHead(int index) {
+        return memory.get(JAVA_INT_UNALIGNED, getSlot(index));
+    }
+
+    /** The search has no branch that depends on the heads. */
+    private int countHeadsBelow(long unsignedHead, int count) {
+        int firstIndex = 0;
+        for (int remainingCount = count + 1; remainingCount > 1; remainingCount -= remainingCount >>> 1) {
+            int step = remainingCount >>> 1;
+            long difference = Integer.toUnsignedLong(getHead(firstIndex + step - 1)) - unsignedHead;
+            firstIndex += step & (int) (difference >> (Long.SIZE - 1));
+        }
+        return firstIndex;
+    }
+
+    private long prefetchBytes(int offset, int byteCount) {
+        MemorySegment page = memory;
+        long start = (long) pageOffset + offset;
+        long sum = page.get(JAVA_BYTE, start + byteCount);
+        for (int position = 0; position < byteCount; position += Prefetch.CACHE_LINE_BYTES) {
+            sum += page.get(JAVA_BYTE, start + position);
+        }
+        return sum;
     }
 
     private void setCapacity(int index, int capacity) {

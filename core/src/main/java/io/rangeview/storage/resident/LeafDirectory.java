@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeafDirectory extends LeafLatch {
     private static final int NODE_CAPACITY = 64;
+    private static final int HEADS_PER_CACHE_LINE = Prefetch.CACHE_LINE_BYTES / Long.BYTES;
 
     private Node root = new Node();
 
-    /** Its first key is the lowest one of its subtree. A head is the 8 bytes of a key after the prefix that all of its keys share. */
-    private static final class Node {
+    /** Its first key is the lowest one of its subtree. A head is the 63 bits of a key after the prefix that all of its keys share. */
+    static final class Node {
         final long[] heads = new long[NODE_CAPACITY];
         final @Nullable Object[] children = new Object[NODE_CAPACITY];
         final byte[][] keys = new byte[NODE_CAPACITY][];
@@ -23,12 +24,34 @@ final class LeafDirectory extends LeafLatch {
         int childCount;
 
         /** Returns the last index whose key is below {@code key}, or equal if {@code isInclusive}. It returns 0 if there is none. */
-        @SuppressWarnings("ConstantValue") // A search can see a field before its initialization.
         int findChild(ByteSlice key, boolean isInclusive) {
+            Prefetch.keepLoads(prefetchEntries());
+            int candidates = findCandidates(key);
+            Prefetch.keepLoads(prefetchCandidates(candidates));
+            return selectChild(candidates, key, isInclusive);
+        }
+
+        @Nullable
+        Object getChild(int index) {
+            return children[index];
+        }
+
+        long prefetchEntries() {
+            long sum = 0;
+            for (int index = childCount; index > 0; index -= 2 * HEADS_PER_CACHE_LINE) {
+                sum += heads[index - 1] + heads[Math.max(0, index - 1 - HEADS_PER_CACHE_LINE)];
+                sum += children[index - 1] == null ? 1 : 0;
+            }
+            return sum;
+        }
+
+        /** Returns the {@linkplain Prefetch candidates} for {@code key}, which exclude the first child. */
+        @SuppressWarnings("ConstantValue") // A search can see a field before its initialization.
+        int findCandidates(ByteSlice key) {
             byte[] sharedPrefix = prefix;
-            int highIndex = childCount;
-            if (sharedPrefix == null || highIndex == 0) {
-                return 0;
+            int count = childCount;
+            if (sharedPrefix == null || count == 0) {
+                return Prefetch.packCandidates(1, 1);
             }
             byte[] array = key.getArray();
             int offset = key.getOffset();
@@ -36,17 +59,38 @@ final class LeafDirectory extends LeafLatch {
             int prefixOrder = Arrays.compareUnsigned(
                     sharedPrefix, 0, sharedPrefix.length, array, offset, offset + comparedLength);
             if (prefixOrder != 0) {
-                return prefixOrder < 0 ? highIndex - 1 : 0;
+                int index = prefixOrder < 0 ? count : 1;
+                return Prefetch.packCandidates(index, index);
             }
             long head = computeHead(array, offset + comparedLength, key.getLength() - comparedLength);
-            int lowIndex = 1;
+            int startIndex = Math.max(1, countHeadsBelow(head, count));
+            int endIndex = startIndex;
+            while (endIndex < count && heads[endIndex] == head) {
+                endIndex++;
+            }
+            return Prefetch.packCandidates(startIndex, endIndex);
+        }
+
+        long prefetchCandidates(int candidates) {
+            int startIndex = Prefetch.getStartIndex(candidates);
+            int endIndex = Prefetch.getEndIndex(candidates);
+            long sum = 0;
+            for (int index = startIndex;
+                    index < endIndex;
+                    index += 1 + (endIndex - startIndex) / (Prefetch.PIVOT_COUNT + 1)) {
+                byte[] key = keys[index];
+                sum += key == null || key.length == 0 ? 0 : key[key.length - 1];
+            }
+            return sum;
+        }
+
+        int selectChild(int candidates, ByteSlice key, boolean isInclusive) {
+            int lowIndex = Prefetch.getStartIndex(candidates);
+            int highIndex = Prefetch.getEndIndex(candidates);
             while (lowIndex < highIndex) {
                 int index = (lowIndex + highIndex) >>> 1;
-                int order = Long.compareUnsigned(heads[index], head);
-                if (order == 0) {
-                    byte[] childKey = keys[index];
-                    order = childKey == null ? 1 : Leaf.compareBound(childKey, key);
-                }
+                byte[] childKey = keys[index];
+                int order = childKey == null ? 1 : Leaf.compareBound(childKey, key);
                 if (order < 0 || (order == 0 && isInclusive)) {
                     lowIndex = index + 1;
                 } else {
@@ -91,6 +135,16 @@ final class LeafDirectory extends LeafLatch {
             return right;
         }
 
+        /** The search has no branch that depends on the heads, which have 63 bits. */
+        private int countHeadsBelow(long head, int count) {
+            int firstIndex = 0;
+            for (int remainingCount = count + 1; remainingCount > 1; remainingCount -= remainingCount >>> 1) {
+                int step = remainingCount >>> 1;
+                firstIndex += step & (int) ((heads[firstIndex + step - 1] - head) >> (Long.SIZE - 1));
+            }
+            return firstIndex;
+        }
+
         private void moveChildren(int index, Node target, int targetIndex, int count) {
             System.arraycopy(heads, index, target.heads, targetIndex, count);
             System.arraycopy(keys, index, target.keys, targetIndex, count);
@@ -127,6 +181,10 @@ final class LeafDirectory extends LeafLatch {
             child = node.children[node.findChild(key, isInclusive)];
         }
         return (Leaf) child;
+    }
+
+    Node getRoot() {
+        return root;
     }
 
     void addLeaf(Leaf leaf) {
@@ -174,12 +232,12 @@ final class LeafDirectory extends LeafLatch {
 
     private static long computeHead(byte[] array, int offset, int length) {
         if (length >= Long.BYTES) {
-            return ByteReader.getLong(array, offset);
+            return ByteReader.getLong(array, offset) >>> 1;
         }
         long head = 0;
         for (int position = 0; position < length; position++) {
             head |= (array[offset + position] & 0xFFL) << (Long.SIZE - Byte.SIZE * (position + 1));
         }
-        return head;
+        return head >>> 1;
     }
 }

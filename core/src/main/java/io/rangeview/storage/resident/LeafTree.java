@@ -30,7 +30,7 @@ final class LeafTree {
     private static final int MAX_INLINE_KEY_BYTES = 512;
 
     /** For a record that has outgrown its capacity. */
-    static final int SPARE_BYTES = 8;
+    static final int SPARE_BYTES = 16;
 
     private final Family family;
     private final CachePolicy policy;
@@ -81,6 +81,19 @@ final class LeafTree {
     /** Latches and returns the leaf that contains {@code key}. */
     Leaf latchLeaf(ByteSlice key) {
         return latchLeaf(key, true);
+    }
+
+    /** Latches {@code leaf}, which a search of the directory has found after {@code directoryStamp}, if it is the right one and free. */
+    boolean tryLatchLeaf(Leaf leaf, long directoryStamp, ByteSlice key, boolean isInclusive) {
+        if (!leaf.tryLatch()) {
+            return false;
+        }
+        if (directory.validateRead(directoryStamp)
+                || (isInclusive ? leaf.containsKey(key) : leaf.containsPredecessor(key))) {
+            return true;
+        }
+        leaf.unlatch();
+        return false;
     }
 
     void unlatchLeaf(Leaf leaf) {
@@ -249,12 +262,8 @@ final class LeafTree {
         for (int attempt = 0; ; attempt++) {
             long directoryStamp = directory.tryStartRead();
             Leaf leaf = directory.findLeaf(key, isInclusive);
-            if (leaf != null && leaf.tryLatch()) {
-                if (directory.validateRead(directoryStamp)
-                        || (isInclusive ? leaf.containsKey(key) : leaf.containsPredecessor(key))) {
-                    return leaf;
-                }
-                leaf.unlatch();
+            if (leaf != null && tryLatchLeaf(leaf, directoryStamp, key, isInclusive)) {
+                return leaf;
             }
             health.backOff(attempt);
         }

@@ -129,7 +129,9 @@ final class MergingIterator implements ResidentIterator {
 
     @Override
     public ByteReader borrowValuePrefix(int minBytes) {
-        return isAtTierRecord() ? getTierIterator().borrowValuePrefix(minBytes) : borrowValue();
+        return isAtTierRecord()
+                ? getTierIterator().borrowValuePrefix(minBytes)
+                : new ByteReader(SnapshotLayers.shareArray(getResidentValue()));
     }
 
     @Override

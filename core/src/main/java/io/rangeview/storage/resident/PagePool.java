@@ -23,6 +23,10 @@ final class PagePool implements AutoCloseable {
     private static final int PRESSURE_DIVISOR = 32;
 
     private final int pageBytes;
+
+    /** With a power of two, the slots of all pages would compete for the same few sets of the processor's caches. */
+    private final int strideBytes;
+
     private final boolean isNative;
     private final int pagesPerChunk;
     private final List<NativeRegion> regions = new ArrayList<>();
@@ -40,6 +44,7 @@ final class PagePool implements AutoCloseable {
 
     PagePool(int pageBytes, long capacityBytes, boolean isNative) {
         this.pageBytes = pageBytes;
+        this.strideBytes = pageBytes + Prefetch.CACHE_LINE_BYTES;
         this.isNative = isNative;
         this.pagesPerChunk = (isNative ? NATIVE_CHUNK_BYTES : HEAP_CHUNK_BYTES) / pageBytes;
         setCapacityBytes(capacityBytes);
@@ -73,7 +78,7 @@ final class PagePool implements AutoCloseable {
     }
 
     int getOffset(int pageIndex) {
-        return pageIndex % pagesPerChunk * pageBytes;
+        return pageIndex % pagesPerChunk * strideBytes;
     }
 
     int getPageBytes() {
@@ -132,7 +137,7 @@ final class PagePool implements AutoCloseable {
         setShrinkLimit(Integer.MAX_VALUE);
         for (int index = touchedPageCount / pagesPerChunk; index < regions.size() && !isClosed; index++) {
             regions.get(index)
-                    .releasePagesFrom((long) Math.max(0, touchedPageCount - index * pagesPerChunk) * pageBytes);
+                    .releasePagesFrom((long) Math.max(0, touchedPageCount - index * pagesPerChunk) * strideBytes);
         }
     }
 
@@ -165,7 +170,7 @@ final class PagePool implements AutoCloseable {
         if (isClosed) {
             throw new IllegalStateException("the page pool is closed");
         }
-        int chunkBytes = pagesPerChunk * pageBytes + CHUNK_PADDING_BYTES;
+        int chunkBytes = pagesPerChunk * strideBytes + CHUNK_PADDING_BYTES;
         MemorySegment[] newChunks = Arrays.copyOf(chunks, chunks.length + 1);
         if (isNative) {
             var region = new NativeRegion(chunkBytes);

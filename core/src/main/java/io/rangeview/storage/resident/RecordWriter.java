@@ -17,7 +17,7 @@ final class RecordWriter {
     private final ResidentMemory memory;
     private final Evictor evictor;
     private final long rangeDeletionBytes;
-    private final ByteSlice key = new ByteSlice();
+    private final GroupSearch search = new GroupSearch();
     private final ByteSlice value = new ByteSlice();
     private long dirtyBytes;
 
@@ -30,29 +30,42 @@ final class RecordWriter {
     /** Applies {@code writes} at the announced {@code epoch}, and returns the bytes that they add to its flush period. */
     long writeBatch(WriteSet writes, long epoch) {
         dirtyBytes = 0;
-        for (int index = 0; index < writes.getOperationCount(); index++) {
-            LeafTree tree = memory.getTree(writes.getFamily(index));
-            WriteSet.Kind kind = writes.getKind(index);
-            if (kind == WriteSet.Kind.DELETE_RANGE) {
-                deleteRange(tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)), epoch);
-            } else {
-                writes.getKey(index, key);
-                writes.getValue(index, value);
-                byte[] externalValue =
-                        tree.isExternal(key.getLength(), value.getLength()) ? writes.shareValue(index) : null;
-                putVersion(tree, externalValue, epoch, kind == WriteSet.Kind.DELETE);
+        int operationCount = writes.getOperationCount();
+        for (int firstIndex = 0; firstIndex < operationCount; firstIndex += GroupSearch.MAX_KEY_COUNT) {
+            int endIndex = Math.min(operationCount, firstIndex + GroupSearch.MAX_KEY_COUNT);
+            for (int index = firstIndex; index < endIndex; index++) {
+                writes.getKey(index, search.addKey(memory.getTree(writes.getFamily(index))));
             }
+            search.findLeaves();
+            for (int index = firstIndex; index < endIndex; index++) {
+                writeOperation(writes, index, index - firstIndex, epoch);
+            }
+            search.clearKeys();
         }
-        key.setBytes(Attachment.NO_BYTES, 0, 0);
         value.setBytes(Attachment.NO_BYTES, 0, 0);
         return dirtyBytes;
     }
 
-    private void putVersion(LeafTree tree, byte @Nullable [] externalValue, long epoch, boolean isDeletion) {
+    private void writeOperation(WriteSet writes, int index, int searchIndex, long epoch) {
+        LeafTree tree = memory.getTree(writes.getFamily(index));
+        WriteSet.Kind kind = writes.getKind(index);
+        if (kind == WriteSet.Kind.DELETE_RANGE) {
+            deleteRange(tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)), epoch);
+            return;
+        }
+        writes.getValue(index, value);
+        boolean isExternal = tree.isExternal(search.getKey(searchIndex).getLength(), value.getLength());
+        putVersion(
+                tree, searchIndex, isExternal ? writes.shareValue(index) : null, epoch, kind == WriteSet.Kind.DELETE);
+    }
+
+    private void putVersion(
+            LeafTree tree, int searchIndex, byte @Nullable [] externalValue, long epoch, boolean isDeletion) {
+        ByteSlice key = search.getKey(searchIndex);
         long header = externalValue == null ? RecordFormat.createHeader(key, value) : 0;
         int recordBytes = externalValue == null ? RecordFormat.getSize(header) : 0;
-        Leaf leaf = tree.latchLeaf(key);
-        int index = leaf.findKey(key);
+        Leaf leaf = search.latchLeaf(tree, searchIndex);
+        int index = leaf.findPrefetchedKey(key);
         while (!evictor.makeRoom(tree, leaf, index, key, recordBytes)) {
             leaf = tree.latchLeaf(key);
             index = leaf.findKey(key);
@@ -70,8 +83,8 @@ final class RecordWriter {
             index = ~index;
             isNewKey = leaf.hasGapBefore(index);
             flags = isNewKey ? Tags.GAP | Tags.ABSENT_BEFORE : 0;
-            if (isNewKey && leaf.getRecordCount() > 0) {
-                useCount = Math.max(useCount, Tags.getUseCount(leaf.getTag(Math.max(0, index - 1))));
+            if (isNewKey && usesPerWrite == 0 && leaf.getRecordCount() > 0) {
+                useCount = Tags.getUseCount(leaf.getTag(Math.max(0, index - 1)));
             }
             leaf.insertSlot(index, key);
         } else {
@@ -170,7 +183,7 @@ final class RecordWriter {
         if (leaf.getCapacity(index) == 0) {
             tree.setAttachment(leaf, index, new Attachment(recordKey, Attachment.NO_BYTES, oldVersions));
         } else {
-            key.setBytes(recordKey, 0, recordKey.length);
+            var key = new ByteSlice(recordKey);
             value.setBytes(Attachment.NO_BYTES, 0, 0);
             leaf.writeRecord(index, key, value, RecordFormat.createHeader(key, value), 0);
             tree.setAttachment(leaf, index, Attachment.withOldVersions(null, oldVersions));

@@ -28,7 +28,6 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.Epochs.PinnedTier;
 import io.rangeview.storage.resident.StoreState.Bypass;
 import io.rangeview.storage.resident.StoreState.Pin;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,9 +56,10 @@ public final class ResidentStore implements MemoryLayer {
     private final Checkpointer checkpointer;
     private final TierLoader loader;
     private final Bypasses bypasses;
+    private final CacheWarmer warmer;
     private final CapacityControl capacityControl;
     private final PinnedSnapshot.Retention retention;
-    private final RecordWriter[] writersBySlot = new RecordWriter[Epochs.SLOT_COUNT];
+    private final @Nullable RecordWriter[] writersBySlot = new RecordWriter[Epochs.SLOT_COUNT];
     private final LongAdder writeCount = new LongAdder();
     private volatile boolean isRefreshDue = true;
     private long refreshedFlushNumber;
@@ -77,10 +77,16 @@ public final class ResidentStore implements MemoryLayer {
         this.loader =
                 new TierLoader(memory, tier, evictor, options.environment().nanoClock(), this::countCommittedBytes);
         this.capacityControl = new CapacityControl(memory.pool(), options.maxCapacityBytes());
+        this.warmer = new CacheWarmer(
+                memory.pool(), tier, loader, evictor, options.environment().loadExecutor());
         this.bypasses = new Bypasses(memory, tier, evictor);
         this.retention = new PinnedSnapshot.Retention(
                 options.checkpointBytes(), options.environment().spillDirectory());
-        Arrays.setAll(writersBySlot, _ -> new RecordWriter(memory, evictor, options.checkpointBytes()));
+    }
+
+    /** Caches the first rows. In a new store that makes all keys resident, so that a load reads nothing. It precedes the first tick. */
+    public void loadFirstRows() {
+        warmer.loadFirstRows();
     }
 
     @Override
@@ -266,6 +272,9 @@ public final class ResidentStore implements MemoryLayer {
         checkpointer.handleTick();
         bypasses.endBypasses();
         memory.compressor().trainIfDue();
+        if (options.isReadByKey()) {
+            warmer.handleTick();
+        }
         memory.changeLeaves(evictor::evictInBackground);
         if (++tickCount % TICKS_PER_CLEANUP == 0) {
             memory.changeLeaves(evictor::releaseAttachments);
@@ -352,7 +361,7 @@ public final class ResidentStore implements MemoryLayer {
             WriteSet writes = planner.apply(state.period().flushNumber());
             byteCount = writes.getByteCount();
             try {
-                state.period().dirtyBytes().addAndGet(writersBySlot[slotIndex].writeBatch(writes, state.epoch()));
+                state.period().dirtyBytes().addAndGet(getWriter(slotIndex).writeBatch(writes, state.epoch()));
             } catch (RuntimeException | Error failure) {
                 throw memory.health().recordFailure(failure);
             }
@@ -364,6 +373,16 @@ public final class ResidentStore implements MemoryLayer {
             memory.changeLeaves(() -> evictor.evictAfterGrowth(byteCount));
         }
         return byteCount;
+    }
+
+    /** The caller has the slot. */
+    private RecordWriter getWriter(int slotIndex) {
+        RecordWriter writer = writersBySlot[slotIndex];
+        if (writer == null) {
+            writer = new RecordWriter(memory, evictor, options.checkpointBytes());
+            writersBySlot[slotIndex] = writer;
+        }
+        return writer;
     }
 
     /** A full cache must keep room for the writes of about one and a half flush periods, in pages that are two thirds full. */

@@ -71,6 +71,11 @@ final class TierCursor implements AutoCloseable {
         return requireNonNull(iterator);
     }
 
+    /** Returns whether a record was too large for the rest of {@code maxRecordedBytes}. */
+    boolean isRecordingFull() {
+        return isRecordingFull;
+    }
+
     @Nullable
     Recording findRecording() {
         var keys = new KeyRange(scan.start(), scan.end());

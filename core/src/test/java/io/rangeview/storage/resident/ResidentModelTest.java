@@ -119,6 +119,9 @@ class ResidentModelTest {
                             environment));
             access = store.openResidentAccess();
             tier.setCheckpointListener(this::interruptCheckpoint);
+            if (random.nextInt(4) == 0) {
+                store.loadFirstRows();
+            }
         }
 
         void runSteps() {

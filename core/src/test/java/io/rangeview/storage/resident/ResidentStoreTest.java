@@ -68,6 +68,26 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
+    void missesStartAScanThatMakesAllRowsAndAbsencesResident() {
+        writeRows(0, 2000);
+        store.flush();
+        store = openStore(tier.reopenTier(), true);
+        store.loadFirstRows();
+        assertThat(findRow(1)).isEqualTo(Lookup.FOUND);
+        assertThat(findRow(1999)).isEqualTo(Lookup.NOT_RESIDENT);
+
+        for (int id = 10_000; id < 20_000; id++) {
+            assertThat(store.get(Family.ROWS, encodeKey(id))).isNull();
+        }
+        for (int count = 0; count < 10; count++) {
+            tickAfter(0);
+        }
+
+        assertThat(IntStream.range(0, 2000).mapToObj(this::findRow)).containsOnly(Lookup.FOUND);
+        assertThat(findRow(5000)).isEqualTo(Lookup.ABSENT);
+    }
+
+    @Test
     void failedLoadIsAnErrorAndCachesNoAbsence() {
         writeRows(0, 1);
         store.flush();
