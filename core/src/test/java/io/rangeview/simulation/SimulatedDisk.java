@@ -3,6 +3,7 @@ package io.rangeview.simulation;
 import io.rangeview.storage.DurableFile;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data directory. A new instance is an empty disk with a new node id; {@link #copy} makes an old disk. */
@@ -41,6 +42,10 @@ public final class SimulatedDisk {
         this.baseStore = baseStore;
         this.viewStore = viewStore;
         this.logDirectory = logDirectory;
+        Executor loadExecutor =
+                task -> simulator.schedule(simulator.drawDelayNanos(minLatencyNanos, maxLatencyNanos), task);
+        baseStore.configureMirror(true, loadExecutor);
+        viewStore.configureMirror(false, loadExecutor);
     }
 
     /** Returns an independent disk with the same node id, holding what a power loss now would leave. */

@@ -59,6 +59,11 @@ final class SimulatedRangeStore extends ForwardingRangeStore {
     }
 
     @Override
+    public StoreSnapshot openCachingSnapshot() {
+        return new ConfinedSnapshot(store.openCachingSnapshot());
+    }
+
+    @Override
     public boolean hasOwnFiles() {
         return rangeFiles.isEnabled();
     }

@@ -1,31 +1,45 @@
 package io.rangeview.simulation;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.KeyBatch;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeStore;
 import io.rangeview.storage.ResidentAccess;
+import io.rangeview.storage.ResidentSnapshot;
+import io.rangeview.storage.ResidentSnapshot.ResidentIterator;
+import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSetBulkWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A store in memory. It flushes by itself after random writes, and {@link #crash} rewinds it to the last flush. */
+/**
+ * A store in memory. It flushes by itself after random writes, and {@link #crash} rewinds it to the last flush. Once its resident access is
+ * used, it also runs a {@link ResidentMirror}, which decides what is resident.
+ */
 public final class SimulatedStore implements Stores {
     private final SplittableRandom random;
-    private @Nullable PersistentTree[] trees = new PersistentTree[Family.values().length];
-    private @Nullable PersistentTree[] durableTrees = trees;
-    private @Nullable PersistentTree[] measuredTrees = trees;
+    private TreeRecords trees = TreeRecords.EMPTY;
+    private TreeRecords durableTrees = trees;
+    private TreeRecords measuredTrees = trees;
+    private @Nullable ResidentMirror mirror;
+    private boolean isMirrorEnabled;
+    private boolean isReadByKey = true;
+    private Executor loadExecutor = Runnable::run;
     private long diskBytes;
     private long compactionBytes;
     private double automaticFlushProbability = 0.01;
@@ -48,7 +62,14 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public void write(WriteSet writes) {
-        trees = applyWrites(trees, writes);
+        if (mirror != null || isMirrorEnabled) {
+            startMirror().write(writes);
+        }
+        writeTrees(writes);
+    }
+
+    private void writeTrees(WriteSet writes) {
+        trees = trees.applyWrites(writes);
         writtenBytes += writes.getByteCount();
         if (random.nextDouble() < automaticFlushProbability) {
             durableTrees = trees;
@@ -59,7 +80,7 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public ResidentAccess openResidentAccess() {
-        return new SimulatedResidentAccess(this);
+        return new MirrorAccess();
     }
 
     @Override
@@ -81,7 +102,14 @@ public final class SimulatedStore implements Stores {
                         rows.put(put.family(), put.key(), put.value());
                     }
                 }
-                durableTrees = applyWrites(durableTrees, rows);
+                durableTrees = durableTrees.applyWrites(rows);
+                if (mirror != null) {
+                    rows.sortPuts();
+                    mirror.writeInBulk(rows);
+                    mirror.write(selectOtherWrites(writes));
+                    writeTrees(writes);
+                    return;
+                }
             }
             write(writes);
         });
@@ -91,43 +119,42 @@ public final class SimulatedStore implements Stores {
         return rangeFiles;
     }
 
-    private static @Nullable PersistentTree[] applyWrites(@Nullable PersistentTree[] original, WriteSet writes) {
-        @Nullable PersistentTree[] updated = original.clone();
+    /** Runs a small {@link ResidentMirror} from now on, also after crashes and without a resident access. */
+    public void enableMirror() {
+        isMirrorEnabled = true;
+    }
 
-        for (WriteSet.Operation operation : writes.getOperations()) {
-            switch (operation) {
-                case WriteSet.Put(Family family, byte[] key, byte[] value) ->
-                    updated[family.ordinal()] = PersistentTree.put(
-                            updated[family.ordinal()], key.clone(), value.clone(), computePriority(key));
-                case WriteSet.Delete(Family family, byte[] key) ->
-                    updated[family.ordinal()] = PersistentTree.deleteRange(
-                            updated[family.ordinal()], key, Arrays.copyOf(key, key.length + 1));
-                case WriteSet.DeleteRange(Family family, byte[] start, byte[] end) ->
-                    updated[family.ordinal()] = PersistentTree.deleteRange(updated[family.ordinal()], start, end);
-            }
-        }
-        return updated;
+    /** Sets how the {@link ResidentMirror} caches rows, and what runs its loads. By default they run at once. */
+    void configureMirror(boolean newIsReadByKey, Executor newLoadExecutor) {
+        isReadByKey = newIsReadByKey;
+        loadExecutor = newLoadExecutor;
     }
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return findValue(trees[family.ordinal()], key);
+        byte[] value = findValue(trees, family, key);
+        if (mirror != null) {
+            mirror.checkValue(family, key, value);
+        }
+        return value;
     }
 
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
-        return new TreeIterator(trees[family.ordinal()], start, end, isReversed);
+        return new CheckedIterator(
+                trees.openIterator(family, new Scan(start, end, isReversed, isBulkScan)),
+                mirror == null ? null : mirror.getStore().openIterator(family, start, end, isReversed, isBulkScan));
     }
 
     @Override
     public StoreSnapshot openSnapshot() {
-        return new Snapshot(trees);
+        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openSnapshot());
     }
 
     @Override
     public StoreSnapshot openCachingSnapshot() {
         cachingSnapshotCount++;
-        return openSnapshot();
+        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openCachingSnapshot());
     }
 
     @Override
@@ -173,30 +200,31 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public long estimateOverwriteBytes(byte[] start, byte[] end) {
-        return getDiskBytes()
-                - Arrays.stream(durableTrees)
-                        .mapToLong(tree -> PersistentTree.countBytes(PersistentTree.deleteRange(tree, start, end)))
-                        .sum();
+        var deletions = new WriteSet();
+        Arrays.stream(Family.values()).forEach(family -> deletions.deleteRange(family, start, end));
+        return getDiskBytes() - durableTrees.applyWrites(deletions).countBytes();
     }
 
     @Override
     public long getDiskBytes() {
-        if (!Arrays.equals(measuredTrees, durableTrees)) {
+        if (!measuredTrees.equals(durableTrees)) {
             measuredTrees = durableTrees;
-            diskBytes = Arrays.stream(durableTrees)
-                    .mapToLong(PersistentTree::countBytes)
-                    .sum();
+            diskBytes = durableTrees.countBytes();
         }
         return diskBytes;
     }
 
     /** Discards everything written since the last flush, except in some ranges that have their own files. */
     public void crash() {
+        if (mirror != null) {
+            mirror.discardLoads();
+            mirror = null;
+        }
         for (RangeBounds bounds : rangeFiles.listDedicatedRanges()) {
             // A flush round may have reached this range.
             if (random.nextInt(4) == 0) {
-                durableTrees = applyWrites(
-                        durableTrees, SimulatedRangeStore.planReplacement(bounds, new Snapshot(durableTrees), this));
+                durableTrees = durableTrees.applyWrites(
+                        SimulatedRangeStore.planReplacement(bounds, new Snapshot(durableTrees, null), this));
             }
         }
         trees = durableTrees;
@@ -268,21 +296,93 @@ public final class SimulatedStore implements Stores {
         return openHandleCount;
     }
 
-    private static int computePriority(byte[] key) {
-        long hash = 0;
-        for (byte keyByte : key) {
-            hash = Long.rotateLeft((hash + keyByte + 1) * 0x9E3779B97F4A7C15L, 29);
+    private static WriteSet selectOtherWrites(WriteSet writes) {
+        var otherWrites = new WriteSet();
+        for (WriteSet.Operation operation : writes.getOperations()) {
+            switch (operation) {
+                case WriteSet.Put put when put.family() == Family.ROWS -> {}
+                case WriteSet.Put put -> otherWrites.put(put.family(), put.key(), put.value());
+                case WriteSet.Delete delete -> otherWrites.delete(delete.family(), delete.key());
+                case WriteSet.DeleteRange keys -> otherWrites.deleteRange(keys.family(), keys.start(), keys.end());
+            }
         }
-        return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32);
+        return otherWrites;
     }
 
-    private byte @Nullable [] findValue(@Nullable PersistentTree tree, byte[] key) {
-        PersistentTree node = PersistentTree.findAbove(tree, key, true);
-        if (node == null || !Arrays.equals(node.key(), key)) {
-            return null;
+    private byte @Nullable [] findValue(TreeRecords records, Family family, byte[] key) {
+        byte[] value = records.findValue(family, key);
+        readBytes += value == null ? 0 : key.length + value.length;
+        return value;
+    }
+
+    /** Its seed draws no random number, so that it changes no run that does not use it. */
+    private ResidentMirror startMirror() {
+        if (mirror == null) {
+            mirror = new ResidentMirror(
+                    trees, writtenBytes * 31 + readBytes, isMirrorEnabled, isReadByKey, loadExecutor);
         }
-        readBytes += key.length + node.value().length;
-        return node.value().clone();
+        return mirror;
+    }
+
+    private final class MirrorAccess implements ResidentAccess {
+        /** A record may be evicted at any time, even from a large mirror. */
+        private static final int LOOKUPS_PER_MISS = 7;
+
+        private long lookupCount;
+        private @Nullable ResidentMirror accessedMirror;
+        private @Nullable ResidentAccess access;
+
+        @Override
+        public Lookup findRecord(Family family, ByteSlice key, ByteWriter value) {
+            if (++lookupCount % LOOKUPS_PER_MISS == 0) {
+                return Lookup.NOT_RESIDENT;
+            }
+            int offset = value.getLength();
+            Lookup lookup = getAccess().findRecord(family, key, value);
+            if (lookup != Lookup.NOT_RESIDENT) {
+                byte[] keyArray = key.toByteArray();
+                byte[] actual = lookup == Lookup.ABSENT
+                        ? null
+                        : Arrays.copyOfRange(value.getArray(), offset, value.getLength());
+                ResidentMirror.checkEqual(actual, findValue(trees, family, keyArray), "resident value", keyArray);
+            }
+            return lookup;
+        }
+
+        @Override
+        public boolean hasRoomForBatch() {
+            return !isNearWriteStall && (mirror == null || getAccess().hasRoomForBatch());
+        }
+
+        @Override
+        public void write(WriteSet writes) {
+            startMirror();
+            SimulatedStore.this.write(writes);
+        }
+
+        @Override
+        public @Nullable ResidentSnapshot tryOpenSnapshot() {
+            cachingSnapshotCount++;
+            return new Snapshot(trees, Objects.requireNonNull(getAccess().tryOpenSnapshot()));
+        }
+
+        @Override
+        public void loadKeys(KeyBatch keys, LoadCallback callback) {
+            getAccess().loadKeys(keys, callback);
+        }
+
+        @Override
+        public void loadInterval(Scan scan, int maxRecordCount, LoadCallback callback) {
+            getAccess().loadInterval(scan, maxRecordCount, callback);
+        }
+
+        private ResidentAccess getAccess() {
+            if (access == null || !startMirror().equals(accessedMirror)) {
+                accessedMirror = startMirror();
+                access = accessedMirror.getStore().openResidentAccess();
+            }
+            return access;
+        }
     }
 
     private abstract class Handle implements AutoCloseable {
@@ -307,11 +407,13 @@ public final class SimulatedStore implements Stores {
         }
     }
 
-    private final class Snapshot extends Handle implements StoreSnapshot {
-        private @Nullable PersistentTree[] snapshotTrees;
+    private final class Snapshot extends Handle implements ResidentSnapshot {
+        private final @Nullable StoreSnapshot mirrorSnapshot;
+        private TreeRecords records;
 
-        Snapshot(@Nullable PersistentTree[] snapshotTrees) {
-            this.snapshotTrees = snapshotTrees;
+        Snapshot(TreeRecords records, @Nullable StoreSnapshot mirrorSnapshot) {
+            this.records = records;
+            this.mirrorSnapshot = mirrorSnapshot;
         }
 
         /** Always true, so that every snapshot that is retained for long is also narrowed. */
@@ -323,81 +425,125 @@ public final class SimulatedStore implements Stores {
         /** Drops all other keys, so that a read outside the declared ranges gives a wrong result. */
         @Override
         public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
-            snapshotTrees = snapshotTrees.clone();
+            var deletions = new WriteSet();
             for (Family family : Family.values()) {
-                List<KeyRange> ranges = new ArrayList<>(rangesByFamily.getOrDefault(family, List.of()));
-                ranges.sort(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
-                ranges.add(new KeyRange(new byte[] {-1, -1}, new byte[0]));
-                byte[] gapStart = new byte[0];
-                for (KeyRange keys : ranges) {
-                    snapshotTrees[family.ordinal()] =
-                            PersistentTree.deleteRange(snapshotTrees[family.ordinal()], gapStart, keys.start());
-                    gapStart = keys.end();
-                }
+                new Scan(new byte[0], new byte[] {-1, -1}, false, false)
+                        .subtractRanges(rangesByFamily.getOrDefault(family, List.of()))
+                        .forEach(gap -> deletions.deleteRange(family, gap.start(), gap.end()));
+            }
+            records = records.applyWrites(deletions);
+            if (mirrorSnapshot != null) {
+                mirrorSnapshot.narrowTo(rangesByFamily);
             }
         }
 
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             checkOpen();
-            return findValue(snapshotTrees[family.ordinal()], key);
+            byte[] value = findValue(records, family, key);
+            if (mirrorSnapshot != null) {
+                ResidentMirror.checkEqual(mirrorSnapshot.get(family, key), value, "value in a snapshot", key);
+            }
+            return value;
         }
 
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
             checkOpen();
-            return new TreeIterator(snapshotTrees[family.ordinal()], start, end, isReversed);
+            return new CheckedIterator(
+                    records.openIterator(family, new Scan(start, end, isReversed, isBulkScan)),
+                    mirrorSnapshot == null
+                            ? null
+                            : mirrorSnapshot.openIterator(family, start, end, isReversed, isBulkScan));
+        }
+
+        @Override
+        public ResidentIterator openResidentIterator(Scan scan) {
+            checkOpen();
+            return new CheckedIterator(
+                    records.openIterator(Family.ROWS, scan),
+                    ((ResidentSnapshot) Objects.requireNonNull(mirrorSnapshot)).openResidentIterator(scan));
+        }
+
+        @Override
+        public void close() {
+            super.close();
+            if (mirrorSnapshot != null) {
+                mirrorSnapshot.close();
+            }
         }
     }
 
-    private final class TreeIterator extends Handle implements StoreIterator {
-        private final @Nullable PersistentTree tree;
-        private final byte[] start;
-        private final byte[] end;
-        private final boolean isReversed;
-        private @Nullable PersistentTree current;
-        private boolean isExhausted;
+    /** Compares each record of the mirror, if any, with the expected one. It lends the mirror's buffers, so that their misuse shows. */
+    private final class CheckedIterator extends Handle implements ResidentIterator {
+        private final StoreIterator expected;
+        private final @Nullable StoreIterator actual;
 
-        TreeIterator(@Nullable PersistentTree tree, byte[] start, byte[] end, boolean isReversed) {
-            this.tree = tree;
-            this.start = start.clone();
-            this.end = end.clone();
-            this.isReversed = isReversed;
+        CheckedIterator(StoreIterator expected, @Nullable StoreIterator actual) {
+            this.expected = expected;
+            this.actual = actual;
         }
 
         @Override
         public boolean next() {
             checkOpen();
-            if (isExhausted) {
+            boolean hasActual = actual != null && actual.next();
+            if (!hasActual && findRemainingScan() != null) {
                 return false;
             }
-            current = isReversed
-                    ? PersistentTree.findBelow(tree, current == null ? end : current.key())
-                    : PersistentTree.findAbove(tree, current == null ? start : current.key(), current == null);
-            isExhausted = current == null
-                    || Arrays.compareUnsigned(current.key(), start) < 0
-                    || Arrays.compareUnsigned(current.key(), end) >= 0;
-            readBytes += isExhausted ? 0 : current.key().length + current.value().length;
-            return !isExhausted;
+            byte[] key = expected.next() ? expected.getKey() : null;
+            if (actual != null) {
+                ResidentMirror.checkEqual(hasActual ? actual.getKey() : null, key, "next key", new byte[0]);
+                if (key != null) {
+                    ResidentMirror.checkEqual(actual.getValue(), expected.getValue(), "value in a scan", key);
+                }
+            }
+            readBytes += key == null ? 0 : key.length + expected.getValueLength();
+            return key != null;
         }
 
         @Override
         public byte[] getKey() {
-            return getCurrent().key().clone();
+            return getSource().getKey();
+        }
+
+        @Override
+        public ByteSlice borrowKey(ByteSlice key) {
+            return getSource().borrowKey(key);
         }
 
         @Override
         public byte[] getValue() {
-            return getCurrent().value().clone();
+            return getSource().getValue();
         }
 
-        private PersistentTree getCurrent() {
-            checkOpen();
-            if (current == null || isExhausted) {
-                throw new IllegalStateException("the iterator is not at a record");
+        @Override
+        public ByteReader borrowValue() {
+            return getSource().borrowValue();
+        }
+
+        @Override
+        public ByteReader borrowValuePrefix(int minBytes) {
+            return getSource().borrowValuePrefix(minBytes);
+        }
+
+        @Override
+        public @Nullable Scan findRemainingScan() {
+            return actual instanceof ResidentIterator iterator ? iterator.findRemainingScan() : null;
+        }
+
+        @Override
+        public void close() {
+            super.close();
+            if (actual != null) {
+                actual.close();
             }
-            return current;
+        }
+
+        private StoreIterator getSource() {
+            checkOpen();
+            return actual == null ? expected : actual;
         }
     }
 }

@@ -135,10 +135,6 @@ public final class SimulatedTier implements DiskTier {
         return openSnapshotCount.get();
     }
 
-    TreeRecords getRecords() {
-        return lastCommit.records();
-    }
-
     private final class Snapshot implements TierSnapshot {
         private final Commit commit;
         private final ReferenceCounter references = new ReferenceCounter();

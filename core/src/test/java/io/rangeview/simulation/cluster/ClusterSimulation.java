@@ -88,6 +88,12 @@ final class ClusterSimulation {
         if (Math.floorMod(seed, 5) < 2) {
             cluster.enableRangeFiles();
         }
+        if (!scenario.isLarge()) {
+            cluster.getMachines().stream().map(Machine::getDisk).forEach(disk -> {
+                disk.getBaseStore().enableMirror();
+                disk.getViewStore().enableMirror();
+            });
+        }
         // With odd seeds, coordinators forward view pages although they have a replica.
         cluster.getMachines()
                 .forEach(machine -> machine.getDisk().getViewStore().setExceedsScanCache(seed % 2 != 0));
