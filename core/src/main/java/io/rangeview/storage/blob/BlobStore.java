@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -156,6 +157,15 @@ public final class BlobStore implements AutoCloseable {
                 sink.reportChanges(schedule);
             });
         }
+    }
+
+    /** As {@link #writeDurably}, for {@code writes} of {@link Family#ROWS} alone. The call gets no number. */
+    public void writeRowsDurably(WriteSet writes, Runnable onReadable) {
+        index.runExclusively(() -> {
+            database.write(sink -> writes.copyTo(Set.of(Family.ROWS), sink));
+            onReadable.run();
+            database.flush();
+        });
     }
 
     /** Never blocks. */

@@ -5,6 +5,7 @@ import io.rangeview.storage.Backlog;
 import io.rangeview.storage.BulkWriteTarget;
 import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.CheckpointSource;
+import io.rangeview.storage.CommitTier;
 import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.IncomingFiles;
@@ -22,6 +23,7 @@ import io.rangeview.storage.rocks.TableFileWriter;
 import io.rangeview.storage.space.DiskLevel;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: from before a checkpoint's first write until all stores have it in their memtables, the shared snapshot exists and stays.
  * So no reader opens one that has a part of the checkpoint.
  */
-public final class RocksTier implements DiskTier {
+public final class RocksTier implements CommitTier {
     /** For the manifest, and the footers and indexes of a checkpoint's files. */
     private static final long CHECKPOINT_OVERHEAD_BYTES = 1 << 20;
 
@@ -79,18 +81,23 @@ public final class RocksTier implements DiskTier {
     /** Calls {@code onReadable} once all stores hold the records, before they are durable. It does not read {@code source} afterwards. */
     public void writeCheckpoint(CheckpointSource source, Runnable onReadable) {
         router.runRound((routing, extractionTarget) -> {
-            synchronized (snapshotLock) {
-                var _ = openSharedSnapshot();
-                isCheckpointPartial = true;
-            }
+            beginWrites();
             new CheckpointRound(source, routing).writeStores(extractionTarget, () -> {
-                synchronized (snapshotLock) {
-                    isCheckpointPartial = false;
-                    epoch = source.getEpoch();
-                    releaseSharedSnapshot();
-                }
+                endWrites(OptionalLong.of(source.getEpoch()));
                 onReadable.run();
             });
+        });
+    }
+
+    @Override
+    public void commitWrites(WriteSet writes) {
+        if (router.mayHaveDedicatedStores()) {
+            throw new IllegalStateException(
+                    "a commit to the stores of " + sharedStore.getDirectory() + " is not atomic");
+        }
+        router.runRound((_, _) -> {
+            beginWrites();
+            sharedStore.writeRowsDurably(writes, () -> endWrites(OptionalLong.empty()));
         });
     }
 
@@ -214,6 +221,21 @@ public final class RocksTier implements DiskTier {
             router.ingestRows(range, rows);
             releaseSharedSnapshot();
         });
+    }
+
+    private void beginWrites() {
+        synchronized (snapshotLock) {
+            var _ = openSharedSnapshot();
+            isCheckpointPartial = true;
+        }
+    }
+
+    private void endWrites(OptionalLong newEpoch) {
+        synchronized (snapshotLock) {
+            isCheckpointPartial = false;
+            epoch = newEpoch.orElse(epoch);
+            releaseSharedSnapshot();
+        }
     }
 
     /** The caller holds {@code snapshotLock}. */

@@ -1,0 +1,106 @@
+package io.rangeview.storage.tablet;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * The part of an extent that stays in memory, in its stored form. Immutable.
+ *
+ * <pre>
+ * checksum (4 bytes), block count (4), record count (4), deletion count (4)
+ * for each block: the end of its bytes (4), the end of its separator (4)
+ * separators, {@link BloomFilter}
+ * </pre>
+ *
+ * A block's separator is the shortest key above those of the earlier blocks that is not above its own first one.
+ */
+final class ExtentIndex {
+    private static final int BLOCK_COUNT_OFFSET = 4;
+    private static final int RECORD_COUNT_OFFSET = 8;
+    private static final int DELETION_COUNT_OFFSET = 12;
+    private static final int HEADER_BYTES = 16;
+    private static final int ENTRY_BYTES = 8;
+
+    private final byte[] bytes;
+    private final int blockCount;
+    private final int separatorsOffset;
+    private final int filterOffset;
+
+    /** Takes over {@code bytes}, whose checksum has been verified. */
+    ExtentIndex(byte[] bytes) {
+        this.bytes = bytes;
+        this.blockCount = ByteReader.getInt(bytes, BLOCK_COUNT_OFFSET);
+        this.separatorsOffset = HEADER_BYTES + blockCount * ENTRY_BYTES;
+        this.filterOffset = getSeparatorStart(blockCount);
+    }
+
+    /** Appends an index without its checksum. {@code entries} has the two numbers of each block. */
+    static void writeIndex(
+            ByteWriter writer,
+            IntArrayList entries,
+            ByteWriter separators,
+            LongArrayList keyHashes,
+            int deletionCount) {
+        writer.writeInt(0)
+                .writeInt(entries.size() / 2)
+                .writeInt(keyHashes.size())
+                .writeInt(deletionCount);
+        entries.forEachInt(writer::writeInt);
+        writer.writeRaw(separators.getArray(), 0, separators.getLength());
+        byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size())];
+        keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
+        writer.writeRaw(filter);
+    }
+
+    int getBlockCount() {
+        return blockCount;
+    }
+
+    /** Includes the deletions. */
+    int getRecordCount() {
+        return ByteReader.getInt(bytes, RECORD_COUNT_OFFSET);
+    }
+
+    int getDeletionCount() {
+        return ByteReader.getInt(bytes, DELETION_COUNT_OFFSET);
+    }
+
+    /** For the block count, it returns the end of the last block. */
+    int getBlockStart(int blockIndex) {
+        return blockIndex == 0 ? 0 : ByteReader.getInt(bytes, HEADER_BYTES + (blockIndex - 1) * ENTRY_BYTES);
+    }
+
+    int getBlockLength(int blockIndex) {
+        return getBlockStart(blockIndex + 1) - getBlockStart(blockIndex);
+    }
+
+    boolean mayContainHash(long keyHash) {
+        return BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
+    }
+
+    /** Returns the only block that can have {@code key}. */
+    int findBlock(byte[] key) {
+        int low = 0;
+        int high = blockCount - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            int separatorStart = getSeparatorStart(middle);
+            if (Arrays.compareUnsigned(bytes, separatorStart, getSeparatorStart(middle + 1), key, 0, key.length) <= 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private int getSeparatorStart(int blockIndex) {
+        return separatorsOffset
+                + (blockIndex == 0
+                        ? 0
+                        : ByteReader.getInt(bytes, HEADER_BYTES + blockIndex * ENTRY_BYTES - Integer.BYTES));
+    }
+}

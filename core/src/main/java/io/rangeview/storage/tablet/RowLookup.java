@@ -1,0 +1,120 @@
+package io.rangeview.storage.tablet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.codec.ByteSlice;
+import io.rangeview.storage.RowReadResult;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.io.BlockFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The search for one key in a pinned set: in the unmerged runs, the delta extent and the main extent. One thread uses it at a time. */
+final class RowLookup {
+    private final byte[] key;
+    private final long keyHash;
+    private final Tablet tablet;
+    private final List<Run> runs;
+    private final Block block = new Block();
+
+    /** Counts the runs, and then the two extents. */
+    private int nextLayer;
+
+    private boolean isFinished;
+    private byte @Nullable [] value;
+
+    // The block that has to be read from the disk.
+    private @Nullable Extent awaitedExtent;
+    private int awaitedBlock;
+
+    /** {@code key} is in {@link TabletSet#getAllKeys}. */
+    RowLookup(TabletSet set, byte[] key) {
+        this.key = key;
+        this.keyHash = BloomFilter.hashKey(key, 0, key.length);
+        this.tablet = set.getTablets().get(set.findTabletIndex(key));
+        this.runs = set.listUnmergedRuns(tablet);
+    }
+
+    byte @Nullable [] readValue() {
+        while (!searchMemory()) {
+            Extent extent = requireNonNull(awaitedExtent);
+            byte[] bytes = new byte[extent.getIndex().getBlockLength(awaitedBlock)];
+            extent.readBytes(extent.getIndex().getBlockStart(awaitedBlock), bytes, bytes.length);
+            searchAwaitedBlock(bytes);
+        }
+        return value;
+    }
+
+    /** Passes the value to {@code result}, now or after its reads. Never blocks. */
+    void queueReads(RowReadResult result, int keyIndex) {
+        if (searchMemory()) {
+            result.setValue(keyIndex, value);
+            return;
+        }
+        requireNonNull(awaitedExtent).queueBlockRead(awaitedBlock, new BlockFile.ReadCallback() {
+            @Override
+            public void handleBytes(byte[] bytes) {
+                try {
+                    searchAwaitedBlock(bytes);
+                } catch (RuntimeException exception) {
+                    result.failReads(1, exception);
+                    return;
+                }
+                queueReads(result, keyIndex);
+            }
+
+            @Override
+            public void handleFailure(StorageException failure) {
+                result.failReads(1, failure);
+            }
+        });
+    }
+
+    /** Returns false if the search awaits a block. */
+    private boolean searchMemory() {
+        while (!isFinished) {
+            Extent extent = findNextExtent();
+            if (extent != null && extent.getIndex().mayContainHash(keyHash)) {
+                int blockIndex = extent.getIndex().findBlock(key);
+                byte[] content = extent.findContent();
+                if (content == null) {
+                    awaitedExtent = extent;
+                    awaitedBlock = blockIndex;
+                    return false;
+                }
+                searchBlock(extent, blockIndex, content, extent.getIndex().getBlockStart(blockIndex));
+            }
+        }
+        return true;
+    }
+
+    private @Nullable Extent findNextExtent() {
+        int layer = nextLayer++;
+        if (layer > runs.size() + 1
+                || (layer > 0 && layer <= runs.size() && runs.get(layer - 1).isInDeletedRange(key))) {
+            isFinished = true;
+            return null;
+        }
+        if (layer < runs.size()) {
+            Segment segment = runs.get(layer).findSegment(key);
+            return segment == null ? null : segment.extent();
+        }
+        return layer == runs.size() ? tablet.delta() : tablet.main();
+    }
+
+    private void searchAwaitedBlock(byte[] bytes) {
+        Extent extent = requireNonNull(awaitedExtent);
+        extent.verifyBlock(awaitedBlock, bytes, 0);
+        searchBlock(extent, awaitedBlock, bytes, 0);
+    }
+
+    private void searchBlock(Extent extent, int blockIndex, byte[] bytes, int arrayOffset) {
+        block.setBytes(bytes, arrayOffset, extent.getIndex().getBlockLength(blockIndex));
+        if (block.tryMoveToKey(key)) {
+            isFinished = true;
+            value = block.isDeletion()
+                    ? null
+                    : block.getValue(new ByteSlice(bytes)).toByteArray();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.rangeview.storage.tablet;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.RangeBounds;
+import io.rangeview.storage.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The tablets and runs of one commit. Immutable. */
+final class TabletSet {
+    /** A page of 120 rows of 350 bytes then takes one read. */
+    private static final int FIRST_WINDOW_BLOCK_COUNT = 4;
+
+    private final List<Tablet> tablets;
+    private final List<Run> runs;
+    private final long lastRunNumber;
+    private final long runBytes;
+
+    /** {@code tablets} ascend and cover {@link #getAllKeys}, and {@code runs} has the newest first. */
+    TabletSet(List<Tablet> tablets, List<Run> runs, long lastRunNumber) {
+        this.tablets = tablets;
+        this.runs = runs;
+        this.lastRunNumber = lastRunNumber;
+        this.runBytes = runs.stream().mapToLong(Run::countBytes).sum();
+    }
+
+    static KeyRange getAllKeys() {
+        return new KeyRange(new byte[0], RangeBounds.getEndOfKeys());
+    }
+
+    List<Tablet> getTablets() {
+        return tablets;
+    }
+
+    List<Run> getRuns() {
+        return runs;
+    }
+
+    long getLastRunNumber() {
+        return lastRunNumber;
+    }
+
+    long getRunBytes() {
+        return runBytes;
+    }
+
+    /** Returns the number of tablets for a key above them all. */
+    int findTabletIndex(byte[] key) {
+        return SortedRanges.findIndex(tablets, Tablet::keys, key);
+    }
+
+    List<Tablet> listTablets(KeyRange keys) {
+        return SortedRanges.listOverlapping(tablets, Tablet::keys, keys);
+    }
+
+    /** Returns the runs that a read applies to {@code tablet}, newest first. */
+    List<Run> listUnmergedRuns(Tablet tablet) {
+        int count = 0;
+        while (count < runs.size() && !tablet.includesRun(runs.get(count))) {
+            count++;
+        }
+        return runs.subList(0, count);
+    }
+
+    /** Returns whether {@code tablet} keeps a part of a run from being dropped. */
+    boolean overlapsUnmergedRun(Tablet tablet) {
+        return listUnmergedRuns(tablet).stream()
+                .anyMatch(run -> !run.listSegments(tablet.keys()).isEmpty()
+                        || !run.listDeletions(tablet.keys()).isEmpty());
+    }
+
+    /** Returns a cursor over the changes of {@code tablet} that its extents lack. */
+    LayeredCursor openUnmergedRecords(Tablet tablet, Scan scan) {
+        KeyRange keys = tablet.keys().intersect(new KeyRange(scan.start(), scan.end()));
+        var cursor = new LayeredCursor(scan.withBounds(keys.start(), keys.end()));
+        listUnmergedRuns(tablet).forEach(cursor::addRun);
+        return cursor;
+    }
+
+    /** Returns a cursor over all records of {@code tablet}, with some deletions. */
+    LayeredCursor openRecords(Tablet tablet, Scan scan, int blockBytes) {
+        LayeredCursor cursor = openUnmergedRecords(tablet, scan);
+        cursor.addExtent(tablet.delta(), blockBytes);
+        cursor.addExtent(tablet.main(), FIRST_WINDOW_BLOCK_COUNT * blockBytes);
+        return cursor;
+    }
+
+    /** Returns this set with {@code run}, which has the next number, in place of the newest {@code replacedCount} runs. */
+    TabletSet withRun(Run run, int replacedCount) {
+        List<Run> newRuns = Stream.concat(Stream.of(run), runs.stream().skip(replacedCount))
+                .filter(each -> !each.isEmpty())
+                .toList();
+        return new TabletSet(tablets, newRuns, run.number());
+    }
+
+    /** Returns this set with the ascending {@code mergedTablets} in place of those with the same keys, and without the obsolete parts of runs. */
+    TabletSet withTablets(List<Tablet> mergedTablets) {
+        List<Tablet> newTablets = new ArrayList<>(tablets.size() + mergedTablets.size());
+        int copiedCount = 0;
+        for (Tablet merged : mergedTablets) {
+            int startIndex = findTabletIndex(merged.keys().start());
+            newTablets.addAll(tablets.subList(copiedCount, Math.max(copiedCount, startIndex)));
+            newTablets.add(merged);
+            copiedCount = startIndex + listTablets(merged.keys()).size();
+        }
+        newTablets.addAll(tablets.subList(copiedCount, tablets.size()));
+        List<Run> newRuns = runs.stream()
+                .map(run -> dropIncludedParts(run, newTablets))
+                .filter(run -> !run.isEmpty())
+                .toList();
+        return new TabletSet(newTablets, newRuns, lastRunNumber);
+    }
+
+    /** Estimates the size of the blocks that have {@code keys}. */
+    long estimateBytes(KeyRange keys) {
+        return Stream.concat(
+                        listTablets(keys).stream().flatMap(Tablet::listExtents),
+                        runs.stream().flatMap(run -> run.listSegments(keys).stream()))
+                .map(segment -> segment.extent().getIndex())
+                .mapToLong(index -> index.getBlockStart(index.findBlock(keys.end()) + 1)
+                        - index.getBlockStart(index.findBlock(keys.start())))
+                .sum();
+    }
+
+    private static Run dropIncludedParts(Run run, List<Tablet> tablets) {
+        return new Run(
+                run.number(),
+                run.deletions().stream()
+                        .filter(keys -> isNeeded(run, keys, tablets))
+                        .toList(),
+                run.segments().stream()
+                        .filter(segment -> isNeeded(run, segment.keys(), tablets))
+                        .toList());
+    }
+
+    private static boolean isNeeded(Run run, KeyRange keys, List<Tablet> tablets) {
+        return SortedRanges.listOverlapping(tablets, Tablet::keys, keys).stream()
+                .anyMatch(tablet -> !tablet.includesRun(run));
+    }
+}

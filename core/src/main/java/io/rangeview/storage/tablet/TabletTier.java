@@ -1,0 +1,186 @@
+package io.rangeview.storage.tablet;
+
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Backlog;
+import io.rangeview.storage.BulkWriteTarget;
+import io.rangeview.storage.BulkWriter;
+import io.rangeview.storage.CheckpointSource;
+import io.rangeview.storage.CommitTier;
+import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.DiskTier;
+import io.rangeview.storage.MaintenancePacer;
+import io.rangeview.storage.RangeBounds;
+import io.rangeview.storage.RangeHandler;
+import io.rangeview.storage.TierSnapshot;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.io.BlockDirectory;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/** Keeps the rows of one store in tablets, and its other families in a wrapped tier. It has no files for single ranges. See the package. */
+public final class TabletTier implements DiskTier {
+    /** Merges start at two thirds of the limit of the runs. */
+    private static final double GROWING_RUN_FRACTION = 0.8;
+
+    /** Overwritten rows stay in the main extents until the delta extents reach this fraction of them. */
+    private static final int MAX_OVERWRITTEN_DIVISOR = 3;
+
+    private final CommitTier wrappedTier;
+    private final TabletOptions options;
+    private final ExtentFiles files;
+    private final TabletCommitter committer;
+    private final TabletMerger merger;
+    private final RunWriter runWriter;
+
+    /**
+     * Opens or creates the tablets, and reads their indexes and runs. Takes over {@code wrappedTier}, which has had no checkpoint since it was opened.
+     *
+     * @param random gives the ids of extents, so it must differ at each start
+     * @param mergeExecutor runs tasks that block on the disk, never within {@code execute}
+     * @param writePacer gets the number of bytes that are written next, and may block
+     * @throws CorruptionException if a file is missing or damaged
+     */
+    public TabletTier(
+            CommitTier wrappedTier,
+            BlockDirectory directory,
+            TabletOptions options,
+            RandomGenerator random,
+            Executor mergeExecutor,
+            LongConsumer writePacer) {
+        this.wrappedTier = wrappedTier;
+        this.options = options;
+        this.files = new ExtentFiles(directory, options, random, writePacer);
+        try (TierSnapshot descriptors = wrappedTier.getSnapshot()) {
+            files.openFiles();
+            this.committer = new TabletCommitter(
+                    wrappedTier, files, options, TabletDescriptors.readSet(descriptors, files, directory.getPath()));
+        } catch (RuntimeException exception) {
+            files.close();
+            wrappedTier.close();
+            throw exception;
+        }
+        this.merger = new TabletMerger(committer, files, options, mergeExecutor);
+        this.runWriter = new RunWriter(files, options);
+    }
+
+    @Override
+    public TierSnapshot getSnapshot() {
+        return committer.openSnapshot();
+    }
+
+    @Override
+    public void writeCheckpoint(CheckpointSource source) {
+        merger.mergeExcessRuns();
+        committer.commitCheckpoint(source, set -> runWriter.addRun(set, source));
+        merger.scheduleStep();
+    }
+
+    @Override
+    public LongFunction<WriteSet> deduplicateWrites(WriteSet writes) {
+        return wrappedTier.deduplicateWrites(writes);
+    }
+
+    @Override
+    public BulkWriter openBulkWriter(RangeBounds range, BulkWriteTarget target) {
+        return new TabletBulkWriter(wrappedTier.openBulkWriter(range, target), target, files, options, this::commitRun);
+    }
+
+    @Override
+    public void checkNoFailure() {
+        committer.checkNoFailure();
+        wrappedTier.checkNoFailure();
+    }
+
+    @Override
+    public void refreshStatistics() {
+        wrappedTier.refreshStatistics();
+        committer.reclaimSpace();
+        merger.scheduleStep();
+    }
+
+    @Override
+    public Backlog getBacklog() {
+        double runFraction = (double) committer.getSet().getRunBytes() / options.getMaxRunBytes();
+        return Collections.max(List.of(Backlog.classify(runFraction, GROWING_RUN_FRACTION), wrappedTier.getBacklog()));
+    }
+
+    @Override
+    public boolean hasSpaceForCheckpoint(long byteCount) {
+        return wrappedTier.hasSpaceForCheckpoint(RunWriter.estimateDiskBytes(byteCount, options));
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return wrappedTier.isDiskFull();
+    }
+
+    @Override
+    public long getDiskBytes() {
+        return files.getDiskBytes() + wrappedTier.getDiskBytes();
+    }
+
+    @Override
+    public long getPendingDiskBytes() {
+        return wrappedTier.getPendingDiskBytes();
+    }
+
+    /** A merge writes its rows before the commit frees the runs and extents that had them. */
+    @Override
+    public long computeCompactionReserveBytes(long unflushedBytes) {
+        return Math.max(
+                wrappedTier.computeCompactionReserveBytes(unflushedBytes),
+                Math.min(
+                                files.getDiskBytes(),
+                                options.mergeBatchBytes() + committer.getSet().getRunBytes())
+                        + unflushedBytes);
+    }
+
+    @Override
+    public long estimateRowBytes(KeyRange keys) {
+        return committer.getSet().estimateBytes(keys) + wrappedTier.estimateRowBytes(keys);
+    }
+
+    @Override
+    public long estimateOverwriteBytes(KeyRange keys) {
+        long byteCount = committer.getSet().estimateBytes(keys);
+        return Math.min(byteCount, byteCount / MAX_OVERWRITTEN_DIVISOR + options.getMaxRunBytes())
+                + wrappedTier.estimateOverwriteBytes(keys);
+    }
+
+    @Override
+    public void setRangeHandler(RangeHandler handler) {
+        wrappedTier.setRangeHandler(handler);
+    }
+
+    @Override
+    public void startMaintenance(MaintenancePacer pacer) {
+        wrappedTier.startMaintenance(pacer);
+    }
+
+    @Override
+    public void reclaimNextRangeDeletions() {
+        wrappedTier.reclaimNextRangeDeletions();
+    }
+
+    @Override
+    public void close() {
+        merger.close();
+        committer.stopCommits();
+        files.close();
+        wrappedTier.close();
+    }
+
+    TabletSet getSet() {
+        return committer.getSet();
+    }
+
+    private void commitRun(List<Segment> segments) {
+        merger.mergeExcessRuns();
+        committer.commitChange(set -> set.withRun(new Run(set.getLastRunNumber() + 1, List.of(), segments), 0));
+        merger.scheduleStep();
+    }
+}
