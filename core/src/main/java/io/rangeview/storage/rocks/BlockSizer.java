@@ -58,12 +58,12 @@ final class BlockSizer {
         measureFiles();
     }
 
-    /** Returns whether {@code key} is long. */
-    boolean addKey(byte[] key) {
-        if (key.length > SHORT_KEY_BYTES) {
-            addKeys(1, key.length);
+    /** Returns whether the key is long. */
+    boolean addKey(int keyBytes) {
+        if (keyBytes > SHORT_KEY_BYTES) {
+            addKeys(1, keyBytes);
         }
-        return key.length > SHORT_KEY_BYTES;
+        return keyBytes > SHORT_KEY_BYTES;
     }
 
     /** Gives {@code table}, which has the default sizes, those for a result of {@link #computeKeyBytes}. */

@@ -1,6 +1,7 @@
 package io.rangeview.storage.rocks;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
@@ -56,6 +57,15 @@ final class PackingSink implements WriteSink {
             unmergedEntries.removeFirst();
         }
         addEntry(new RecordPack.Entry(key, value));
+    }
+
+    @Override
+    public void put(Family family, ByteSlice key, ByteSlice value) {
+        if (family != Family.CHANGE_LOG) {
+            target.put(family, key, value);
+        } else {
+            put(family, key.toByteArray(), value.toByteArray());
+        }
     }
 
     @Override

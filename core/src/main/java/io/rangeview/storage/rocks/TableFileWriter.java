@@ -41,7 +41,7 @@ public final class TableFileWriter implements AutoCloseable {
     }
 
     public void addRow(byte[] key, byte[] record) {
-        if (blockSizer.addKey(key) && blockSizer.computeKeyBytes() > sizedKeyBytes) {
+        if (blockSizer.addKey(key.length) && blockSizer.computeKeyBytes() > sizedKeyBytes) {
             syncFile();
         }
         try {
