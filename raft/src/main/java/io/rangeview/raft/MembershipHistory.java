@@ -17,16 +17,20 @@ final class MembershipHistory {
     /** Ascending by index. Only the first is known to be committed, and its index is exact only if the log holds its entry. */
     private final List<Change> changes = new ArrayList<>();
 
+    /** The last of {@link #changes}, which nearly every message reads. The list would cost two more cache misses. */
+    private Change latest;
+
     MembershipHistory(long index, Membership membership) {
-        changes.add(new Change(index, membership));
+        latest = new Change(index, membership);
+        changes.add(latest);
     }
 
     Membership getLatest() {
-        return changes.getLast().membership();
+        return latest.membership();
     }
 
     Membership getLatestWithoutWitnesses() {
-        return changes.getLast().fullMembership();
+        return latest.fullMembership();
     }
 
     Membership getCommitted() {
@@ -39,7 +43,7 @@ final class MembershipHistory {
     }
 
     Quorum getQuorum() {
-        return changes.getLast().quorum();
+        return latest.quorum();
     }
 
     boolean isLatestCommitted() {
@@ -68,11 +72,13 @@ final class MembershipHistory {
     }
 
     void append(Entry entry) {
-        changes.add(new Change(entry.index(), Membership.fromBytes(entry.payload())));
+        latest = new Change(entry.index(), Membership.fromBytes(entry.payload()));
+        changes.add(latest);
     }
 
     void truncateFrom(long index) {
         changes.removeIf(change -> change.index() >= index);
+        latest = changes.getLast();
     }
 
     void commitTo(long commitIndex) {
@@ -86,6 +92,7 @@ final class MembershipHistory {
         commitTo(position.index());
         if (changes.getFirst().index() <= position.index()) {
             changes.set(0, new Change(changes.getFirst().index(), position.membership()));
+            latest = changes.getLast();
         }
     }
 }

@@ -52,21 +52,28 @@ final class LogWriterThread {
     private void writeUntilStopped(SegmentedRaftLog log) {
         ThreadPriority.HIGHEST.applyToCurrentThread();
         boolean isLastRound;
+        long frameBytes = 0;
         do {
+            // Under load, a request arrives during this wait, and its loop then need not wake the thread.
+            waitForSyncInterval(frameBytes);
             wakeSignals.acquireUninterruptibly();
             isLastRound = isStopping;
             boolean isFrameDue;
             do {
-                long delayNanos = pacer.getDelayNanos(System.nanoTime());
-                if (delayNanos > 0 && log.getUnsyncedBytes() < UNPACED_FRAME_BYTES) {
-                    LockSupport.parkNanos(delayNanos);
-                }
+                waitForSyncInterval(log.getUnsyncedBytes());
                 long startNanos = System.nanoTime();
+                frameBytes = log.getUnsyncedBytes();
                 pacer.recordSyncStart(startNanos, log.getPendingEntryCount());
                 log.writeFrame();
                 isFrameDue = log.syncFrame();
                 syncObserver.accept(System.nanoTime() - startNanos);
             } while (isFrameDue);
         } while (!isLastRound);
+    }
+
+    private void waitForSyncInterval(long frameBytes) {
+        if (frameBytes < UNPACED_FRAME_BYTES) {
+            LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+        }
     }
 }
