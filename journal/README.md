@@ -142,6 +142,9 @@ describes today's.
 - [Thread priorities and task order](design/thread-priorities.md)
 - [The event loop's CPU time, and a regression of view lag](design/event-loop-cost.md)
 - [Fewer messages for a write, and longer turns](design/packets-and-turns.md)
+- [Pacing turns and syncs by the load](design/pacing-by-load.md)
+- [Applying entries on the event loop](design/inline-apply.md)
+- [Sending one witness its entries late](design/deferred-witnesses.md)
 - [One RPC layer](design/rpc-layer.md)
 - [Feeds and metadata at 300 nodes](design/scaling.md)
 
