@@ -1,5 +1,7 @@
 package io.rangeview.table.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -53,8 +55,14 @@ public final class ChainVerifier {
     private boolean hasLoggedDispute;
     private long loggedMissedIndex;
     private boolean isSurvivorScanRunning;
-    /** The confirmed chain, if the last audit of a sole survivor has omitted the scan because no row had changed since. */
+    /** The chain up to which a sole survivor's last audit has checked the changed rows, if it has not scanned all. Any later change ends that audit. */
     private @Nullable Long unscannedChain;
+
+    /** Whether the scan of all rows is running that follows a scan of slices. */
+    private boolean isFullScanRunning;
+
+    /** The confirmed index during the last such scan that has passed, or -1. */
+    private long fullScanConfirmedIndex = -1;
 
     ChainVerifier(ReplicaEnvironment environment, ChainSender sender, BaseReplica replica, ReplicaObserver observer) {
         this.environment = environment;
@@ -210,6 +218,11 @@ public final class ChainVerifier {
         }
         detector.handleOwnChain(index, chain);
         return createReport(kind, index, chain);
+    }
+
+    /** Returns whether a sole survivor has checked only some slices, so that a write would suspend its reads until another audit. */
+    boolean isScanningAllRows() {
+        return isFullScanRunning;
     }
 
     private boolean mayWithholdAnnouncement() {
@@ -376,7 +389,7 @@ public final class ChainVerifier {
                     unscannedChain = null;
                     isSurvivorScanRunning = true;
                     new SelfCheck(environment, replica.getStore(), replica.getMember(), this::handleSurvivorScan)
-                            .startSurvivorScan();
+                            .startSliceScan(detector.getConfirmedIndex(), detector.getConfirmedChain());
                 }
             });
         }
@@ -384,15 +397,40 @@ public final class ChainVerifier {
         /** A write to a drifted row gives wrong view deltas, and only the table's digest shows that without another replica. */
         private void handleSurvivorScan(SelfCheck.@Nullable Result check) {
             isSurvivorScanRunning = false;
-            if (replica.isClosed()) {
-                return;
-            }
-            if (check == null || !check.damagedTables().isEmpty()) {
-                replica.reportDrift(
-                        "no other replica confirms its last entries, and its rows do not match their digests");
-            } else if (detector.isSoleSurvivor()) {
+            if (!reportIfDamaged(check) && detector.isSoleSurvivor()) {
+                if (requireNonNull(check).isPartial() && fullScanConfirmedIndex != detector.getConfirmedIndex()) {
+                    unscannedChain = check.state().getChain();
+                    startFullScan();
+                }
                 auditEntries();
             }
+        }
+
+        /** Lets later entries, which may change any slice, be served without another audit. */
+        private void startFullScan() {
+            if (isFullScanRunning) {
+                return;
+            }
+            isFullScanRunning = true;
+            long confirmedIndex = detector.getConfirmedIndex();
+            new SelfCheck(environment, replica.getStore(), replica.getMember(), check -> {
+                        isFullScanRunning = false;
+                        if (!reportIfDamaged(check) && confirmedIndex == detector.getConfirmedIndex()) {
+                            fullScanConfirmedIndex = confirmedIndex;
+                            unscannedChain = null;
+                        }
+                    })
+                    .startSurvivorScan();
+        }
+
+        /** Returns whether {@code check} has failed or the replica has closed. */
+        private boolean reportIfDamaged(SelfCheck.@Nullable Result check) {
+            boolean isDamaged = check == null || !check.damagedTables().isEmpty();
+            if (isDamaged && !replica.isClosed()) {
+                replica.reportDrift(
+                        "no other replica confirms its last entries, and its rows do not match their digests");
+            }
+            return isDamaged || replica.isClosed();
         }
 
         private void auditEntries() {

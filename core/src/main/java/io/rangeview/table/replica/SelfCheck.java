@@ -9,6 +9,7 @@ import io.rangeview.table.drift.StaleCheckpoint;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.image.ImageLogGaps;
 import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.table.snapshot.SliceCheck;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.transport.transfer.ChunkSource;
 import java.util.Optional;
@@ -28,7 +29,16 @@ final class SelfCheck {
     private boolean hasImageGap;
     private boolean isSurvivorScan;
 
-    record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap) {}
+    /** With {@link #confirmedChain}, the last entry whose slices need no check. Negative for a scan of all rows. */
+    private long confirmedIndex = -1;
+
+    private long confirmedChain;
+
+    /** Null unless the scan omits the tables that have slice digests. */
+    private @Nullable SliceCheck sliceCheck;
+
+    /** @param isPartial whether it has read only some slices of a table */
+    record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap, boolean isPartial) {}
 
     /** {@code callback} gets null if the store has no state that describes its rows. It is not called once the member has closed. */
     SelfCheck(ReplicaEnvironment environment, Store store, RangeMember member, Consumer<@Nullable Result> callback) {
@@ -62,6 +72,13 @@ final class SelfCheck {
         startCheck(true);
     }
 
+    /** As {@link #startSurvivorScan}, but of a large table it reads only what the {@link SliceCheck} of the later entries needs. */
+    void startSliceScan(long lastConfirmedIndex, long lastConfirmedChain) {
+        confirmedIndex = lastConfirmedIndex;
+        confirmedChain = lastConfirmedChain;
+        startSurvivorScan();
+    }
+
     private WorkerPool getWorkers() {
         return isSurvivorScan
                 ? environment.runtime().foregroundWorkers().withUrgency(Urgency.LOW)
@@ -71,8 +88,20 @@ final class SelfCheck {
     private CheckedRead<Optional<RangeScan>> openScan() {
         SnapshotWriter.recoverStagedChunks(store, member.getKeyspace());
         return CheckedRead.run(() -> StaleCheckpoint.loadRecord(store, member.getKeyspace()) == null
-                ? RangeScan.open(store, member.getKeyspace()).map(scan -> scan.shareSchema(member.getSchemaCache()))
+                ? RangeScan.open(store, member.getKeyspace()).map(this::prepareScan)
                 : Optional.empty());
+    }
+
+    private RangeScan prepareScan(RangeScan scan) {
+        scan.shareSchema(member.getSchemaCache());
+        if (confirmedIndex >= 0) {
+            // With a damaged change log, the scan reads all tables.
+            Optional<SliceCheck> check = CheckedRead.run(
+                            () -> SliceCheck.takeTables(scan, confirmedIndex, confirmedChain))
+                    .value();
+            sliceCheck = check == null ? null : check.orElse(null);
+        }
+        return scan;
     }
 
     private void continueScan(RangeScan scan, boolean hasMoreRows) {
@@ -94,11 +123,21 @@ final class SelfCheck {
         }
         scan.close();
         if (!member.isClosed()) {
-            callback.accept(new Result(scan.getState(), new DamagedTables(damagedTableIds), hasImageGap));
+            callback.accept(
+                    new Result(scan.getState(), new DamagedTables(damagedTableIds), hasImageGap, sliceCheck != null));
         }
     }
 
     private boolean scanChunk(RangeScan scan) {
+        SliceCheck slices = sliceCheck;
+        if (slices != null && slices.hasRemainingSlices()) {
+            if (CheckedRead.run(() -> slices.checkChunk(ChunkSource.CHUNK_BYTES))
+                            .value()
+                    == null) {
+                damagedTableIds.add(slices.skipTable());
+            }
+            return true;
+        }
         Boolean hasMore = CheckedRead.run(() -> scan.scanChunk(ChunkSource.CHUNK_BYTES, (_, _, _, _) -> {}))
                 .value();
         if (hasMore == null) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,9 @@ public final class RangeScan implements AutoCloseable {
     private byte[] startKey = new byte[0];
     private Set<Integer> damagedTableIds = Set.of();
     private boolean checksLargeCells = true;
+    private final Map<Integer, Long> recordBytesByTableId = new TreeMap<>();
     private long tableDigest;
+    private long tableRecordBytes;
     private long scannedBytes;
     private long nextChangeLogIndex;
 
@@ -101,6 +104,11 @@ public final class RangeScan implements AutoCloseable {
     /** Returns the state of the range in the snapshot. */
     public RangeState getState() {
         return state;
+    }
+
+    /** Returns the size of the keys and records, without large cells, of each table that the scan has finished. */
+    public Map<Integer, Long> getRecordBytesByTableId() {
+        return recordBytesByTableId;
     }
 
     public long getScannedBytes() {
@@ -157,6 +165,12 @@ public final class RangeScan implements AutoCloseable {
         return this;
     }
 
+    /** Makes the scan omit all other tables, and returns this scan. Call it before the first chunk. */
+    public RangeScan limitToTables(List<Integer> tableIds) {
+        remainingTableIds.retainAll(tableIds);
+        return this;
+    }
+
     /** Makes the scan start at {@code key}. It then checks no digest of a table that starts below that. */
     void skipRowsBelow(byte[] key) {
         startKey = key;
@@ -177,6 +191,7 @@ public final class RangeScan implements AutoCloseable {
     public int skipTable() {
         closeRows();
         tableDigest = 0;
+        tableRecordBytes = 0;
         return remainingTableIds.removeFirst();
     }
 
@@ -244,6 +259,7 @@ public final class RangeScan implements AutoCloseable {
         byte[] record = scanner.getRecord();
         scannedBytes += key.length + record.length;
         tableDigest += Hashes.hashRow(key, record);
+        tableRecordBytes += key.length + record.length;
         BaseRow row = BaseRow.decodeLiveCells(record);
         visitor.visitRow(key, record, row, scanner);
         LargeCellKeys cellKeys = null;
@@ -267,6 +283,8 @@ public final class RangeScan implements AutoCloseable {
                     + state.getPosition().index());
         }
         remainingTableIds.removeFirst();
+        recordBytesByTableId.put(tableId, tableRecordBytes);
         tableDigest = 0;
+        tableRecordBytes = 0;
     }
 }

@@ -1,11 +1,8 @@
 package io.rangeview.table.snapshot;
 
 import io.rangeview.schema.KeyRange;
-import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.DriftException;
-import io.rangeview.table.row.Hashes;
-import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.state.RangeState;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -35,25 +32,17 @@ public final class RowDigestCheck {
     public boolean checkChunk(int maxBytes) {
         int tableId = remainingTableIds.getFirst();
         KeyRange keys = remainingKeys == null ? state.getKeyspace().getRowKeys(tableId) : remainingKeys;
-        long byteCount = 0;
-        try (StoreIterator rows = RowStorage.scanRows(store, keys)) {
-            while (rows.next()) {
-                byte[] key = rows.getKey();
-                if (byteCount >= maxBytes) {
-                    remainingKeys = keys.withStart(key);
-                    return true;
-                }
-                byte[] record = rows.getValue();
-                tableDigest += Hashes.hashRow(key, record);
-                byteCount += key.length + record.length;
-            }
+        HashedChunk chunk = HashedChunk.hashRows(store, keys, maxBytes);
+        tableDigest += chunk.digest();
+        remainingKeys = chunk.remainingKeys();
+        if (remainingKeys != null) {
+            return true;
         }
         if (tableDigest != state.getTableDigest(tableId)) {
             throw new DriftException("the copied rows of table " + tableId + " do not match their digest at index "
                     + state.getPosition().index());
         }
         remainingTableIds.removeFirst();
-        remainingKeys = null;
         tableDigest = 0;
         return !remainingTableIds.isEmpty();
     }

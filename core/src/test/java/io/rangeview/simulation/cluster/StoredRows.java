@@ -102,6 +102,7 @@ public final class StoredRows {
 
     /** Fails unless the replicas of each range of each table hold the same bytes, besides garbage that awaits a scrub. */
     public static void checkReplicasAreEqual(SimulatedCluster cluster) {
+        checkSliceDigests(cluster);
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (Table table : metadata.schema().tables()) {
             for (int range = 0; range < metadata.ranges().size(); range++) {
@@ -328,5 +329,14 @@ public final class StoredRows {
 
     public static SimulatedStore getStore(Machine machine, boolean isView) {
         return isView ? machine.getDisk().getViewStore() : machine.getDisk().getBaseStore();
+    }
+
+    private static void checkSliceDigests(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            for (Machine holder : findHolders(cluster, metadata, range)) {
+                SliceDigestChecker.checkSlices(getStore(holder, false), new RangeKeyspace(metadata.getLayout(), range));
+            }
+        }
     }
 }

@@ -1,0 +1,187 @@
+package io.rangeview.simulation.drift;
+
+import static io.rangeview.simulation.cluster.ClusterFixtures.findReplica;
+import static io.rangeview.simulation.cluster.ClusterFixtures.isSuccessful;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.node.NodeOptions;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.RowOperation;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RangeLayout;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.cluster.SliceDigestChecker;
+import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.WriteSet;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A scrub gives a large table its slice digests, and two of three replicas then die before their chains have confirmed a write. */
+final class SliceDigestTest {
+    private static final int ROW_COUNT = 400;
+    private static final int STOP_COUNT = 30;
+    private static final int MANIFEST_BYTES = 900;
+
+    /** A scan of the table then takes 8 s. */
+    private static final Duration WORKER_DELAY = Duration.ofMillis(200);
+
+    /** A table then needs 16 KiB for slices, which have at least 256 bytes. */
+    private static final int CHUNK_DIVISOR = 1024;
+
+    private final ShipmentCluster cluster = new ShipmentCluster(
+            1,
+            new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 5, ReplicaLayout.TWO_WITNESSES),
+            NodeOptions.DEFAULT,
+            ShipmentCluster.LARGE_LOG_OPTIONS);
+    private final Machine leader = findReplica(cluster, 0, 0);
+    private final Machine survivor = findReplica(cluster, 0, 2);
+
+    @Test
+    void survivorServesBeforeItHasReadTheTable() {
+        fillSlices();
+        long startBytes = survivor.getDisk().getBaseStore().getReadBytes();
+
+        writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
+
+        assertThat(waitUntilServing()).isTrue();
+        assertThat(survivor.getDisk().getBaseStore().getReadBytes() - startBytes)
+                .as("bytes read")
+                .isLessThan(ROW_COUNT * STOP_COUNT * MANIFEST_BYTES / 2);
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(isServing()).isTrue();
+    }
+
+    @Test
+    void survivorFindsAMissingRowOfAnotherSliceAfterwards() {
+        fillSlices();
+        deleteStoredRow(7);
+
+        writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
+
+        assertThat(waitUntilServing()).isTrue();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(isServing()).isFalse();
+    }
+
+    @Test
+    void survivorRefusesReadsAfterAWriteToAMissingRow() {
+        fillSlices();
+        deleteStoredRow(7);
+
+        writeAndKillOtherReplicas(7, ShipmentCluster.createUpsert(0, 2, 10));
+
+        assertThat(waitUntilServing()).isFalse();
+    }
+
+    /** The write's timestamp is too low to change an intact row, and its entry names no partition. */
+    @Test
+    void survivorScansTheWholeTableAfterAWriteWithoutEffect() {
+        fillSlices();
+        deleteStoredRow(7);
+        RowOperation oldUpsert = new RowOperation.Timestamped(1, ShipmentCluster.createUpsert(0, 2, 10));
+
+        writeAndKillOtherReplicas(0, oldUpsert);
+
+        assertThat(waitUntilServing()).isFalse();
+    }
+
+    @Test
+    void slicesFollowWritesDuringTheirScanAndOutlastARestart() {
+        cluster.writeRows(leader, ROW_COUNT, 1, MANIFEST_BYTES);
+        setChunkDivisor(CHUNK_DIVISOR);
+        for (int writeIndex = 0; writeIndex < 3000; writeIndex++) {
+            int id = writeIndex % (ROW_COUNT + 50);
+            List<RowOperation> update = List.of(ShipmentCluster.createUpsert(0, writeIndex, MANIFEST_BYTES));
+            cluster.getSimulator().schedule(writeIndex * 500_000L, () -> {
+                var _ = cluster.startWrite(leader, id, update);
+            });
+        }
+        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.writeRows(leader, 10, 3, MANIFEST_BYTES);
+        survivor.crash();
+        survivor.start();
+        cluster.waitUntilHealthy();
+
+        assertThat(countCheckedSlices(survivor)).isGreaterThan(100);
+        assertThat(countCheckedSlices(leader)).isGreaterThan(100);
+    }
+
+    private void fillSlices() {
+        List<RowOperation> upserts = IntStream.range(0, STOP_COUNT)
+                .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, MANIFEST_BYTES))
+                .toList();
+        for (int id = 0; id < ROW_COUNT; id++) {
+            cluster.waitFor(cluster.startWrite(leader, id, upserts));
+        }
+        setChunkDivisor(CHUNK_DIVISOR);
+        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        cluster.runFor(Duration.ofSeconds(10));
+        setChunkDivisor(1);
+        cluster.writeRows(leader, 1, 1, MANIFEST_BYTES);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(countCheckedSlices(survivor)).isGreaterThan(100);
+    }
+
+    private static int countCheckedSlices(Machine machine) {
+        return SliceDigestChecker.checkSlices(
+                machine.getDisk().getBaseStore(), new RangeKeyspace(new RangeLayout(1), 0));
+    }
+
+    private void setChunkDivisor(int divisor) {
+        for (Machine machine : cluster.getMachines()) {
+            machine.callNode(node -> node.getFaultInjector().setChunkDivisor(divisor));
+        }
+    }
+
+    private void deleteStoredRow(int id) {
+        WriteSet writes = new WriteSet();
+        writes.delete(
+                Family.ROWS,
+                RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(id)), List.of(Values.encodeInt(0))));
+        survivor.getDisk().getBaseStore().write(writes);
+    }
+
+    private void writeAndKillOtherReplicas(int id, RowOperation operation) {
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.CHAIN);
+        cluster.waitFor(cluster.startWrite(leader, id, List.of(operation)));
+        cluster.runFor(Duration.ofMillis(300));
+        survivor.getProcess().setWorkerDelayNanos(WORKER_DELAY.toNanos());
+        findReplica(cluster, 0, 1).crash();
+        leader.crash();
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+    }
+
+    private boolean waitUntilServing() {
+        long deadlineNanos =
+                cluster.getSimulator().getNowNanos() + Duration.ofSeconds(30).toNanos();
+        while (cluster.getSimulator().getNowNanos() < deadlineNanos) {
+            if (isServing()) {
+                return true;
+            }
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        return false;
+    }
+
+    private boolean isServing() {
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(1))));
+        ReadRequest request = ModelRow.createRequest(Shipments.TABLE, 0, keys, false, 1, false);
+        return isSuccessful(
+                cluster, cluster.call(survivor, node -> node.getDatabase().read(request)));
+    }
+}
