@@ -20,14 +20,18 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.KeyBatch;
 import io.rangeview.table.command.Command;
+import io.rangeview.table.edit.HeaderPages;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.PartitionToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Lists the rows that applying some entries will read, and tells whether an entry reads nothing else. Apply changes the {@link RangeState}
  * in the middle of an entry, so an entry that has started on a shard's loop cannot be abandoned at a miss. Reusable; not thread-safe.
  *
- * <p>Invariant: if {@link #addEntry} returns true for the next entry of a range, apply reads only {@link #getKeys} from the store, and opens no
+ * <p>Invariant: if {@link #addEntry} returns true for the next entry of a range and no record {@link #refersToOtherKeys}, apply reads only {@link #getKeys} from the store, and opens no
  * iterator. A wrong prediction would block the caller, and change no result.
  */
 public final class ReadSet {
@@ -50,6 +54,7 @@ public final class ReadSet {
     private static final int MAX_KEY_BYTES = 1 << 20;
 
     private final KeyBatch keys = new KeyBatch();
+    private final BitSet headerKeyIndexes = new BitSet();
     private final ByteWriter key = new ByteWriter();
 
     /** The entries for which {@link #addEntry} has returned true, so that apply need not decode them again. */
@@ -64,7 +69,19 @@ public final class ReadSet {
 
     public void clearKeys() {
         keys.clearKeys();
+        headerKeyIndexes.clear();
         decodedEntries.clear();
+    }
+
+    /** Returns whether the stored record of the key at {@code keyIndex}, a part of {@code array}, may make apply read keys outside this set. */
+    public boolean refersToOtherKeys(int keyIndex, byte[] array, int offset, int length) {
+        try {
+            return headerKeyIndexes.get(keyIndex)
+                    && HeaderPages.hasMarker(
+                            PartitionHeader.decode(Arrays.copyOfRange(array, offset, offset + length)));
+        } catch (DecodingException _) {
+            return true; // Apply reports the damage.
+        }
     }
 
     /** Returns the command of {@code payload} if that is the next one that {@link #addEntry} has accepted, and otherwise null. */
@@ -156,6 +173,7 @@ public final class ReadSet {
         int prefixLength = key.getLength();
         if (!table.clusteringKey().isEmpty()) {
             RowKeys.writeHeaderSuffix(key);
+            headerKeyIndexes.set(keys.getKeyCount());
             addKey(prefixLength);
         }
         for (int index = 0; index < write.operations().size(); index++) {

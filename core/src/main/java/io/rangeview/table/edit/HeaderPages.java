@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: for each length of a prefix whose page has an unexpired tombstone, the header has a <em>marker</em> that expires no earlier. That is a tombstone with
  * an empty range, whose bounds are the header's key and the length. It covers no row, and no delete covers it.
  */
-final class HeaderPages {
+public final class HeaderPages {
     /** A header takes no further tombstone that a page can hold once it has this many. */
     static final int MIN_HEADER_TOMBSTONE_COUNT = 64;
 
@@ -49,14 +49,22 @@ final class HeaderPages {
         this.partitionPrefixLength = partitionPrefix.length;
         this.leaderTimeMicros = leaderTimeMicros;
         for (RangeTombstone tombstone : header.tombstones()) {
-            if (tombstone.keys().isEmpty()
-                    && RowKeys.isPartitionHeaderKey(tombstone.keys().start())
-                    && !tombstone.stamp().isExpired(leaderTimeMicros)) {
+            if (isMarker(tombstone) && !tombstone.stamp().isExpired(leaderTimeMicros)) {
                 markerExpirySecondsByLength.put(
                         ByteBuffer.wrap(tombstone.keys().start()).getInt(headerKey.length),
                         tombstone.stamp().expiresAtSeconds());
             }
         }
+    }
+
+    /** Returns whether an upsert in the partition of {@code header} may read pages. */
+    public static boolean hasMarker(PartitionHeader header) {
+        return header.tombstones().stream().anyMatch(HeaderPages::isMarker);
+    }
+
+    private static boolean isMarker(RangeTombstone tombstone) {
+        return tombstone.keys().isEmpty()
+                && RowKeys.isPartitionHeaderKey(tombstone.keys().start());
     }
 
     int getMarkerCount() {

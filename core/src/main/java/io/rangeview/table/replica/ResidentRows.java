@@ -91,7 +91,9 @@ final class ResidentRows implements StoreReader {
         }
         recordOffsets[keyIndex] = offset;
         recordLengths[keyIndex] = lookup == ResidentAccess.Lookup.FOUND ? records.getLength() - offset : ABSENT_LENGTH;
-        return lookup != ResidentAccess.Lookup.NOT_RESIDENT;
+        return lookup == ResidentAccess.Lookup.FOUND
+                ? !readSet.refersToOtherKeys(keyIndex, records.getArray(), offset, recordLengths[keyIndex])
+                : lookup == ResidentAccess.Lookup.ABSENT;
     }
 
     private int findKeyIndex(byte[] key) {

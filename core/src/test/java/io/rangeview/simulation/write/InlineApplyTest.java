@@ -3,13 +3,19 @@ package io.rangeview.simulation.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.request.RowOperation;
 import io.rangeview.runtime.Urgency;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.SendOrderChecker;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The loops apply small writes to resident rows, and leave everything else to the workers. */
@@ -52,6 +58,25 @@ class InlineApplyTest {
         assertThat(cluster.getCounter(fullMachine, Counter.INLINE_APPLIED_ENTRIES))
                 .isZero();
         assertThat(cluster.sumCounter(Counter.INLINE_APPLIED_ENTRIES)).isPositive();
+    }
+
+    /** Beyond 64, a partition's range tombstones are in records that only its header names. */
+    @Test
+    void leavesWritesToAPartitionWithHeaderPagesToTheWorkers() {
+        cluster.getCluster().setInlineUrgencies(Set.of(Urgency.values()));
+        List<RowOperation> deletes = IntStream.range(0, 100)
+                .mapToObj(stop -> RowKeys.encodeRowKey(
+                        Shipments.TABLE, List.of(Values.encodeInt(0)), List.of(Values.encodeInt(2 * stop))))
+                .<RowOperation>map(key -> new RowOperation.DeleteRange(KeyRange.ofPrefix(key)))
+                .toList();
+        cluster.waitFor(cluster.startWrite(cluster.getMachine(0), 0, deletes));
+
+        for (int stop = 0; stop < 20; stop++) {
+            cluster.waitFor(
+                    cluster.startWrite(cluster.getMachine(0), 0, List.of(ShipmentCluster.createUpsert(stop, 1, 10))));
+        }
+
+        assertThat(cluster.sumCounter(Counter.LOOP_BLOCKING_READS)).isZero();
     }
 
     private long countInlineEntries(Set<Urgency> urgencies, int manifestBytes) {
