@@ -29,7 +29,7 @@ A checkpoint already has about 100 KB of recent writes, so 32 KB more are 16 byt
   Such an entry does not name its partition, and drift may be why it changed nothing.
 
 **The whole scan still follows, while the survivor serves.** The first version omitted it, and missed that a survivor goes on to apply entries: expiry, or writes once a replacement logs them.
-Those may meet a drifted row in any slice. So until that scan has passed, any change of the chain ends the audit, and the next one checks the further slices.
+Those may meet a drifted row in any slice. So until that scan has passed it refuses writes, any change of the chain ends the audit, and the next one checks the further slices.
 
 ## Results
 

@@ -493,12 +493,15 @@ public final class WriteProposer {
                         group.getLeaderId());
     }
 
-    /** A sole survivor accepts writes once it has passed its audit, and while a replacement logs them. */
+    /** A sole survivor accepts writes once it has passed its audit and scanned all rows, and while a replacement logs them. */
     private boolean lacksSecondLog() {
         DriftDetector detector = replica.getDriftDetector();
         RaftGroup group = replica.getRaftGroup();
         return detector.isSoleSurvivor()
-                && !(detector.isServingAlone() && group.hasLoggingReplacement() && group.hasRoomForReplacementLog());
+                && !(detector.isServingAlone()
+                        && !replica.getVerifier().isScanningAllRows()
+                        && group.hasLoggingReplacement()
+                        && group.hasRoomForReplacementLog());
     }
 
     /** Proofs wait for a transaction's parts, so a prepare fails at once, and as a timeout, which also aborts an earlier attempt of it. */
