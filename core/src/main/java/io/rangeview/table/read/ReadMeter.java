@@ -10,6 +10,9 @@ final class ReadMeter {
     /** A read that examines more records is a scan. A page of the drivers' default size, 5,000 rows, is not. */
     static final int MAX_SHORT_READ_RECORDS = 8192;
 
+    /** A read that examines more records leaves the event loop. */
+    static final int MAX_LOOP_RECORDS = 1024;
+
     private static final long RECORD_COST = 500;
     /** A record that the store reads from its files. */
     private static final long UNCACHED_RECORD_COST = 1500;
@@ -18,6 +21,7 @@ final class ReadMeter {
     private static final long RESULT_BYTES_PER_COST = 2;
 
     private final Listener listener;
+    private final int recordBudget;
     private long recordCost = RECORD_COST;
     private int recordCount;
     private int loadCount;
@@ -27,20 +31,21 @@ final class ReadMeter {
     interface Listener {
         Listener NONE = new Listener() {
             @Override
-            public void handleLongRead() {}
+            public void handleExceededBudget() {}
 
             @Override
             public void reserveResultBytes(long byteCount) {}
         };
 
-        /** Reports, once, that the read has exceeded {@link #MAX_SHORT_READ_RECORDS}. */
-        void handleLongRead();
+        /** Reports, once, that the read has examined more records than its budget. */
+        void handleExceededBudget();
 
         /** Takes the size to which the result is about to grow by a large value. */
         void reserveResultBytes(long byteCount);
     }
 
-    ReadMeter(Listener listener) {
+    ReadMeter(Listener listener, int recordBudget) {
+        this.recordBudget = recordBudget;
         this.listener = listener;
     }
 
@@ -49,8 +54,8 @@ final class ReadMeter {
     }
 
     void countRecord() {
-        if (++recordCount == MAX_SHORT_READ_RECORDS + 1) {
-            listener.handleLongRead();
+        if (recordCount++ == recordBudget) {
+            listener.handleExceededBudget();
         }
     }
 

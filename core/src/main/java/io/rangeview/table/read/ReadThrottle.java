@@ -15,6 +15,8 @@ import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.storage.ResidentAccess;
+import io.rangeview.storage.ResidentSnapshot;
 import io.rangeview.storage.StoreReader;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +26,10 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits one shard's reads to the workers, by their cost and by the bytes of their results.
+ * Admits one shard's reads to the workers or the {@link LoopReads}, by their cost and by the bytes of their results.
  *
  * <p>The cost of a read is unknown before it runs, so a read of one partition starts as a short read. Once its {@link ReadMeter} has passed the budget,
  * it is a scan. It continues on the same snapshot if a scan could start now. Otherwise it ends, and waits among the scans without a snapshot. While
@@ -64,21 +67,13 @@ public final class ReadThrottle {
     private final CostScheduler scheduler;
     private final ReadQueue shortQueue;
     private final ReadQueue scanQueue;
+    private final LoopReads loopReads;
     private final LongReads longReads = new LongReads();
     /** Workers reuse these, because clearing and growing a new buffer costs more than copying the rows into it. */
     private final Queue<ByteWriter> spareBuffers = new ArrayBlockingQueue<>(MAX_SPARE_BUFFER_COUNT);
 
     private long lastShortReadNanos;
     private volatile ReadBacklog backlog = ReadBacklog.NONE;
-
-    /** Ends a task that must run again: its result does not fit beside those of other reads, or it must wait among the scans. */
-    private static final class DeferredReadException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        DeferredReadException() {
-            super(null, null, false, false);
-        }
-    }
 
     /** One read. It takes one task, which calls {@link #readRows} or {@link #countResult} at most once, and may be started again. */
     public final class Read implements WorkerPool, ReadMeter.Listener {
@@ -89,7 +84,9 @@ public final class ReadThrottle {
         private final Consumer<Reply> refusalCallback;
         private final long arrivalNanos = runtime.getNowNanos();
         private ReadQueue queue;
-        private ReadMeter meter = new ReadMeter(this);
+        private ReadMeter meter = new ReadMeter(this, 0);
+        private @Nullable ResidentAccess loopAccess;
+        private boolean isOnLoop;
         private int resultBytes;
         private long reservedBytes;
         /** The reservation that {@link MemoryAccounts#allowsOverdraft} has refused to the last task, or 0. */
@@ -119,6 +116,28 @@ public final class ReadThrottle {
             updateBacklog();
         }
 
+        /** Lets the task first run on the loop. It must then read only through {@link #openSnapshotIfOnLoop} and {@link #preventBlocking}. */
+        public void allowLoop(ResidentAccess access) {
+            loopAccess = access;
+        }
+
+        /** Returns a snapshot that the caller must close, or null on a worker. */
+        public @Nullable ResidentSnapshot openSnapshotIfOnLoop() {
+            if (!isOnLoop) {
+                return null;
+            }
+            ResidentSnapshot snapshot = Objects.requireNonNull(loopAccess).tryOpenSnapshot();
+            if (snapshot == null) {
+                throw new DeferredReadException();
+            }
+            return snapshot;
+        }
+
+        /** Returns a reader that ends the task where {@code snapshot} would block, so that a worker repeats it. */
+        public StoreReader preventBlocking(ResidentSnapshot snapshot) {
+            return new NonBlockingReader(snapshot);
+        }
+
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
         public ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
             return readRows(snapshot, request, warnings, false);
@@ -143,15 +162,19 @@ public final class ReadThrottle {
         private ReadResult readRows(
                 StoreReader snapshot, ReadRequest request, List<String> warnings, boolean prefersWholePartitions) {
             ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);
-            ReadResult result = RowReader.readRows(
-                    snapshot,
-                    request,
-                    warnings,
-                    buffer,
-                    prefersWholePartitions ? new PartitionBoundary() : null,
-                    meter);
-            if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
-                spareBuffers.offer(buffer);
+            ReadResult result;
+            try {
+                result = RowReader.readRows(
+                        snapshot,
+                        request,
+                        warnings,
+                        buffer,
+                        prefersWholePartitions ? new PartitionBoundary() : null,
+                        meter);
+            } finally {
+                if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
+                    spareBuffers.offer(buffer);
+                }
             }
             return countResult(result);
         }
@@ -170,7 +193,10 @@ public final class ReadThrottle {
         }
 
         @Override
-        public void handleLongRead() {
+        public void handleExceededBudget() {
+            if (isOnLoop) {
+                throw new DeferredReadException();
+            }
             if (queue.equals(shortQueue)) {
                 hasJoinedScans = scanQueue.tryAddRunningRead(scanJoinLimit);
                 if (!hasJoinedScans) {
@@ -220,9 +246,11 @@ public final class ReadThrottle {
         }
 
         /** The read's task, in its queue. */
-        private final class Task<T> implements ReadQueue.Entry {
+        private final class Task<T> implements ReadQueue.Entry, LoopReads.Entry {
             private final Supplier<T> task;
             private final Consumer<T> callback;
+            private long estimatedCost;
+            private long startNanos;
 
             Task(Supplier<T> task, Consumer<T> callback) {
                 this.task = task;
@@ -256,14 +284,44 @@ public final class ReadThrottle {
             }
 
             @Override
-            public void startRun(long estimatedCost) {
-                long startNanos = runtime.getNowNanos();
-                meter = new ReadMeter(Read.this);
+            public void startRun(long chargedCost) {
+                estimatedCost = chargedCost;
+                startNanos = runtime.getNowNanos();
+                if (loopAccess != null && queue.equals(shortQueue)) {
+                    loopReads.addRead(this);
+                } else {
+                    submitToWorkers();
+                }
+            }
+
+            @Override
+            public boolean tryRunOnLoop() {
+                resetRun(ReadMeter.MAX_LOOP_RECORDS);
+                isOnLoop = true;
+                Optional<Runnable> delivery = runTask();
+                isOnLoop = false;
+                if (delivery.isEmpty()) {
+                    releaseReservation();
+                    queue.getMemory().releaseBytes(resultBytes);
+                    return false;
+                }
+                finishRun(delivery);
+                return true;
+            }
+
+            @Override
+            public void submitToWorkers() {
+                loopAccess = null;
+                resetRun(ReadMeter.MAX_SHORT_READ_RECORDS);
+                scanJoinLimit = scanQueue.computeJoinLimit();
+                queue.getWorkers().submit(this::runTask, this::finishRun);
+            }
+
+            private void resetRun(int recordBudget) {
+                meter = new ReadMeter(Read.this, recordBudget);
                 resultBytes = 0;
                 refusedBytes = 0;
                 hasJoinedScans = false;
-                scanJoinLimit = scanQueue.computeJoinLimit();
-                queue.getWorkers().submit(this::runTask, delivery -> finishRun(delivery, estimatedCost, startNanos));
             }
 
             /** Returns the delivery of the task's result or refusal, or none if the task must run again. */
@@ -281,7 +339,7 @@ public final class ReadThrottle {
                 }
             }
 
-            private void finishRun(Optional<Runnable> delivery, long estimatedCost, long startNanos) {
+            private void finishRun(Optional<Runnable> delivery) {
                 chargeRun(estimatedCost, startNanos);
                 releaseReservation();
                 ReadQueue lastQueue = queue;
@@ -329,6 +387,7 @@ public final class ReadThrottle {
         this.runtime = runtime;
         this.nodeMemory = memory;
         this.scheduler = scheduler;
+        this.loopReads = new LoopReads(runtime);
         this.shortQueue = new ReadQueue(
                 runtime,
                 scheduler,

@@ -25,7 +25,7 @@ public final class RowReader {
      * @throws DriftException if a selected large cell is damaged
      */
     public static ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
-        return readRows(snapshot, request, warnings, new ByteWriter(), null, new ReadMeter(ReadMeter.Listener.NONE));
+        return readRows(snapshot, request, warnings, new ByteWriter(), null, new ReadMeter(ReadMeter.Listener.NONE, 0));
     }
 
     /** Builds the rows in {@code output}, whose content it replaces. Only a result above {@link #MAX_RESULT_BYTES} may share its array. */

@@ -16,7 +16,10 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
+import io.rangeview.storage.ResidentAccess;
+import io.rangeview.storage.ResidentSnapshot;
 import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.CheckedRead;
@@ -37,7 +40,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one attempt to read a view snapshot on a worker, and retains the snapshot if the request needs it. One per shard. */
+/** Makes one attempt to read a view snapshot, on the loop or on a worker, and retains the snapshot if the request needs it. One per shard. */
 final class ViewSnapshotReader {
     private static final long EXPIRING_VIEW_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -46,6 +49,7 @@ final class ViewSnapshotReader {
     private final LocalSite localSite;
     private final ReadThrottle readThrottle;
     private final Store store;
+    private final @Nullable ResidentAccess loopAccess;
     private final ViewGate gate;
     private final ViewReplicaControl control;
     private final RetainedSnapshots retainedSnapshots;
@@ -83,21 +87,23 @@ final class ViewSnapshotReader {
         this.localSite = new LocalSite(runtime.nodeId(), metadataService::getMetadata);
         this.readThrottle = readThrottle;
         this.store = store;
+        this.loopAccess = store.openResidentAccess();
         this.gate = gate;
         this.control = control;
         this.retainedSnapshots = retainedSnapshots;
         this.cutMemory = cutMemory;
     }
 
-    /** The worker checks {@code requirement} again as it opens the snapshot. */
+    /** The read checks {@code requirement} again as it opens the snapshot. */
     void readNewSnapshot(ProofRequirement requirement, long deadlineNanos, Consumer<Outcome> callback) {
+        boolean startsCut = requirement.request().retention() == SnapshotRetention.CUT_START;
+        boolean usesCache = shouldUseCache(requirement);
         submitRead(
                 requirement.request(),
                 requirement.viewRange(),
                 deadlineNanos,
-                read -> requirement.request().retention() == SnapshotRetention.CUT_START
-                        ? openCut(requirement)
-                        : openAndReadSnapshot(requirement, read),
+                usesCache && !startsCut,
+                read -> startsCut ? openCut(requirement, usesCache) : openAndReadSnapshot(requirement, usesCache, read),
                 callback);
     }
 
@@ -119,7 +125,7 @@ final class ViewSnapshotReader {
             return new WorkerResult(
                     new Reply.Success(result.withWarnings(warnings).withSnapshotIds(request.snapshotIds())));
         };
-        submitRead(request, viewRange, deadlineNanos, reader, outcome -> callback.accept(outcome.reply()));
+        submitRead(request, viewRange, deadlineNanos, false, reader, outcome -> callback.accept(outcome.reply()));
     }
 
     void releaseSnapshots(List<SnapshotId> ids) {
@@ -135,10 +141,14 @@ final class ViewSnapshotReader {
             ReadRequest request,
             int viewRange,
             long deadlineNanos,
+            boolean mayRunOnLoop,
             Function<ReadThrottle.Read, WorkerResult> reader,
             Consumer<Outcome> callback) {
         ReadThrottle.Read read =
                 readThrottle.createRead(request, deadlineNanos, refusal -> callback.accept(new Outcome(refusal)));
+        if (mayRunOnLoop && loopAccess != null) {
+            read.allowLoop(loopAccess);
+        }
         Supplier<WorkerResult> task = () -> {
             try {
                 return reader.apply(read);
@@ -176,7 +186,7 @@ final class ViewSnapshotReader {
     }
 
     /** Opens snapshots until the gate has not closed between its check and the opening. */
-    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, ReadThrottle.Read read) {
+    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, boolean usesCache, ReadThrottle.Read read) {
         int viewId = requirement.request().tableId();
         while (true) {
             long closeCount = gate.getCloseCount();
@@ -186,18 +196,19 @@ final class ViewSnapshotReader {
             }
             long provenSeconds = requirement.computeProvenSeconds(status);
             ViewGenerations generations = gate.getGenerations(viewId);
-            boolean usesCache = shouldUseCache(requirement);
             if (!usesCache) {
                 read.markUncached();
             }
-            StoreSnapshot snapshot = usesCache ? store.openCachingSnapshot() : store.openSnapshot();
+            ResidentSnapshot loopSnapshot = read.openSnapshotIfOnLoop();
+            StoreSnapshot snapshot = loopSnapshot != null ? loopSnapshot : openSnapshot(usesCache);
+            StoreReader rows = loopSnapshot != null ? read.preventBlocking(loopSnapshot) : snapshot;
             ViewSnapshot retainedSnapshot = null;
             try {
                 if (gate.getCloseCount() == closeCount) {
                     ReadRequest request =
                             advanceToCurrentSecond(requirement.request()).withProvenSeconds(provenSeconds);
                     ReadResult result = read.readRows(
-                            generations.maskHiddenRows(snapshot), request, requirement.createWarnings(status));
+                            generations.maskHiddenRows(rows), request, requirement.createWarnings(status));
                     if (request.requiresRetention(result)) {
                         retainedSnapshot = new ViewSnapshot(
                                 snapshot,
@@ -217,7 +228,7 @@ final class ViewSnapshotReader {
     }
 
     /** As {@link #openAndReadSnapshot}, for all view ranges of a cut that pass the gate and have the cursors of the requirement's. */
-    private WorkerResult openCut(ProofRequirement requirement) {
+    private WorkerResult openCut(ProofRequirement requirement, boolean usesCache) {
         int viewId = requirement.request().tableId();
         RangeLayout layout = metadataService.getMetadata().getLayout();
         CutKeys keys = new CutKeys(requirement.request().subranges());
@@ -243,7 +254,7 @@ final class ViewSnapshotReader {
             ViewSnapshot retainedSnapshot = null;
             try {
                 recorders.addRecorder(recorder);
-                snapshot = shouldUseCache(requirement) ? store.openCachingSnapshot() : store.openSnapshot();
+                snapshot = openSnapshot(usesCache);
                 if (gate.getCloseCount() == closeCount) {
                     CutPosition position =
                             control.loadCutPosition(snapshot, viewId, requirement.viewRange(), openRanges);
@@ -300,6 +311,10 @@ final class ViewSnapshotReader {
                 generations.maskHiddenRows(snapshot),
                 request.withNowSeconds(nowSeconds).withProvenSeconds(provenSeconds),
                 List.of());
+    }
+
+    private StoreSnapshot openSnapshot(boolean usesCache) {
+        return usesCache ? store.openCachingSnapshot() : store.openSnapshot();
     }
 
     /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */

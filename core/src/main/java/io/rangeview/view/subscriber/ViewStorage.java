@@ -5,6 +5,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
@@ -37,7 +37,7 @@ public final class ViewStorage {
     private final List<IncomingFeed> unclaimedFeeds;
     private final Set<Integer> loadedViewIds;
     private final AtomicLong hashedCellWriteCount = new AtomicLong();
-    private final ReadWriteLock writerLock = new ReentrantReadWriteLock();
+    private final ReentrantReadWriteLock writerLock = new ReentrantReadWriteLock();
 
     /** Loads the stored feeds, and deletes rows that a crash left without any. It blocks on the disk. */
     public ViewStorage(Store store, RangeLayout layout, int shardCount) {
@@ -83,6 +83,22 @@ public final class ViewStorage {
     /** Applies a shard's batch. Shards write concurrently. It blocks on the disk. */
     public void writeRows(WriteSet writes) {
         writeUnderLock(writerLock.readLock(), () -> writes);
+    }
+
+    /** As {@link #writeRows}, but returns false instead of waiting for a flush or for {@link #writeExclusively}. */
+    boolean tryWriteRows(ResidentAccess access, WriteSet writes) {
+        if (!access.hasRoomForBatch()
+                || writerLock.hasQueuedThreads()
+                || !writerLock.readLock().tryLock()) {
+            return false;
+        }
+        try {
+            access.write(writes);
+            countHashedCells(writes);
+            return true;
+        } finally {
+            writerLock.readLock().unlock();
+        }
     }
 
     /** Returns a number that rises after each write of a large cell under a hashed key, before the writer lock is released. */
@@ -141,15 +157,19 @@ public final class ViewStorage {
         try {
             WriteSet writes = planner.get();
             store.write(writes);
-            for (int index = 0; index < writes.getOperationCount(); index++) {
-                if (writes.getFamily(index) == Family.LARGE_CELLS
-                        && writes.getKind(index) == WriteSet.Kind.PUT
-                        && LargeCellKeys.isHashedKey(writes.copyKey(index))) {
-                    hashedCellWriteCount.incrementAndGet();
-                }
-            }
+            countHashedCells(writes);
         } finally {
             lock.unlock();
+        }
+    }
+
+    private void countHashedCells(WriteSet writes) {
+        for (int index = 0; index < writes.getOperationCount(); index++) {
+            if (writes.getFamily(index) == Family.LARGE_CELLS
+                    && writes.getKind(index) == WriteSet.Kind.PUT
+                    && LargeCellKeys.isHashedKey(writes.copyKey(index))) {
+                hashedCellWriteCount.incrementAndGet();
+            }
         }
     }
 

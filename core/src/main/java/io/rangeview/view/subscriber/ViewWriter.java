@@ -5,6 +5,7 @@ import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.schema.RangeLayout;
+import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.FeedRow;
 import io.rangeview.table.row.RowMutation;
@@ -18,16 +19,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one shard's view rows and feed records on a worker, one batch at a time, and keeps the gate in step with the
- * store. What arrives during a write forms the next batch.
+ * Writes one shard's view rows and feed records, one batch at a time, and keeps the gate in step with the store. The loop writes a
+ * small batch itself while it has time. What arrives during a worker's write forms the next batch.
  */
 final class ViewWriter {
     private static final long NO_LIVE_ROWS = -1;
+    private static final long NANOS_PER_OPERATION = 700;
+    private static final long MAX_LOOP_BATCH_BYTES = 256 << 10;
 
     private final ShardRuntime runtime;
     private final ViewStorage storage;
+    private final @Nullable ResidentAccess loopAccess;
     private final ViewGate gate;
     private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
@@ -57,6 +62,7 @@ final class ViewWriter {
             StoppedRanges stoppedRanges) {
         this.runtime = runtime;
         this.storage = storage;
+        this.loopAccess = storage.getStore().openResidentAccess();
         this.gate = gate;
         this.gatePublisher = new GatePublisher(gate, runtime.shardIndex(), registry, stoppedRanges);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::startWrite);
@@ -208,13 +214,21 @@ final class ViewWriter {
         writeStartNanos = runtime.getNowNanos();
         writtenSourceDelayNanos = queuedSourceDelayNanos;
         queuedSourceDelayNanos = NO_LIVE_ROWS;
-        if (batch.isEmpty()) {
+        if (batch.isEmpty() || tryWriteOnLoop(batch)) {
             finishWrite(gateStates, batchCallbacks);
         } else {
             runtime.foregroundWorkers()
                     .withUrgency(Urgency.LOW)
                     .run(() -> storage.writeRows(batch), () -> finishWrite(gateStates, batchCallbacks));
         }
+    }
+
+    private boolean tryWriteOnLoop(WriteSet batch) {
+        return loopAccess != null
+                && batch.getByteCount() <= MAX_LOOP_BATCH_BYTES
+                && batch.getOperationCount() * NANOS_PER_OPERATION
+                        <= runtime.loop().getInlineBudgetNanos(Urgency.LOW)
+                && storage.tryWriteRows(loopAccess, batch);
     }
 
     /** Adds the changed generations to {@code batch}, and returns the actions that publish them after its write. */
