@@ -88,7 +88,9 @@ public final class ViewGate {
 
     /** Returns whether this node has given up any segment of the view range since {@link #getCloseCount} returned {@code oldCloseCount}. */
     boolean hasBuildStartedSince(int viewId, int viewRange, long oldCloseCount) {
-        return buildCloseCountsByViewId.getOrDefault(viewId, Map.of()).getOrDefault(viewRange, 0L) > oldCloseCount;
+        // The counts end with the node's last range of the view. A range that it holds again has started a build since.
+        return !getStatus(viewId, viewRange).isComplete()
+                || buildCloseCountsByViewId.getOrDefault(viewId, Map.of()).getOrDefault(viewRange, 0L) > oldCloseCount;
     }
 
     ReclaimableSnapshots getReclaimableSnapshots() {

@@ -34,6 +34,22 @@ class ViewGateTest {
         assertThat(gate.getStatus(VIEW_ID, 0).isReady()).isTrue();
     }
 
+    /** A cut's snapshot gets no frames of a removed range, so it must not be sealed. */
+    @Test
+    void reportsARangeAsGivenUpAfterTheNodeHasReleasedItsLastRangeOfTheView() {
+        gate.publishState(VIEW_ID, 0, createState(100, Map.of()));
+        gate.publishState(VIEW_ID, 1, createState(100, Map.of()));
+        long closeCount = gate.getCloseCount();
+        assertThat(gate.hasBuildStartedSince(VIEW_ID, 0, closeCount)).isFalse();
+
+        for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            gate.prepareState(VIEW_ID, shardIndex, GateState.EMPTY);
+            gate.publishState(VIEW_ID, shardIndex, GateState.EMPTY);
+        }
+
+        assertThat(gate.hasBuildStartedSince(VIEW_ID, 0, closeCount)).isTrue();
+    }
+
     private static GateState createState(long proofTime, Map<Integer, GateStatus> exceptions) {
         GateStatus ready = new GateStatus(GateStatus.Condition.READY, 0, new ProbeStamp(proofTime, proofTime));
         return new GateState(BitSet.valueOf(new long[] {0b11}), ready, exceptions);
