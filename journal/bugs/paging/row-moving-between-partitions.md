@@ -138,9 +138,27 @@ and needs a majority of each base range. `--scan-view` reads the view as before.
 - A scan that outlasts its cut while rows cross has only the four choices [above](#across-pages).
 - A role with `SELECT` on the view alone gets the former `export`, with a warning.
 
+### Token ranges
+
+Spark, `COPY TO` and DSBulk send one statement for each token range, to any coordinator, and nothing in them names the scan. The first such statement now opens a cut of the whole view. One node, chosen by a hash
+of the client, the view and the columns, remembers that cut and the ranges that have been read (`ScanTable`, `SharedCutPager`). A repeated token starts the next scan, so a client that polls a range gets current rows.
+
+| Other option | Why not |
+| --- | --- |
+| One cut for all clients, renewed periodically | A scan that starts just before a renewal would be wrong, and nobody would know |
+| A cut for each connection or coordinator | Drivers spread the statements over all nodes |
+| A substitute for an unreachable node of the table | It cannot tell whether the scan has begun. Such statements use their own cuts, with the warning |
+
+Five nodes on three cores had 400 rows that one client moved continually. All 120 scans of 8 or 16 shuffled ranges were right, in sequence or from 8 threads, paged or not. Scans with a pause of 10 s, at `SERIAL`,
+or across a node's crash were right or had the warning. Without moves, the pause gave none.
+
+**Cost.** A first page takes two more round trips, and one to resume the cut. Nobody knows a scan's last statement, so its cut stays for `max_staleness` or until the next scan.
+
+**Open.** There is no warning if several clients divide the ranges, if one client's scans of the same columns overlap, or if the table forgets a scan: after 10 idle minutes, beside 256 newer ones, or when its node restarts or changes between two statements.
+
 ## Tests
 
-`RowMovingBetweenPartitionsTest` (10 cases fail without a cut), `CutPagingTest`, in which the open scans are expected to fail, `BusyViewExportIT`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
+`RowMovingBetweenPartitionsTest` (10 cases fail without a cut), `CutPagingTest`, in which the open scans are expected to fail, `TokenRangeScanTest`, `BusyViewExportIT`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
 The simulation's workload `cuts` checks a read of several partitions as one read. 132 runs of all scenarios checked 56,163 of them, without a violation.
 
 ## Cost

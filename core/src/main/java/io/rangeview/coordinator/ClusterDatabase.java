@@ -11,6 +11,8 @@ import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
+import io.rangeview.coordinator.scan.ScanDirectory;
+import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
@@ -36,6 +38,7 @@ import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.transaction.IssueBounds;
 import io.rangeview.table.transaction.TransactionCoordinator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +67,7 @@ public final class ClusterDatabase implements Database {
     private final SchemaChanger schemaChanger;
     private final BatchGate batchGate;
     private final TraceStore traces;
+    private final ScanDirectory scans;
     private final MemoryAccounts memory;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
@@ -91,6 +95,7 @@ public final class ClusterDatabase implements Database {
                 issueBounds);
         this.batchGate = new BatchGate(loop);
         this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());
+        this.scans = new ScanDirectory(firstShard.runtime(), firstShard.transport(), metadataService::getMetadata);
         this.memory = firstShard.memory();
         this.readRouter = new ReadRouter(metadataService, firstShard, this::getCoordinator);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
@@ -267,6 +272,16 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
         return readRouter.openViewCut(request, keyRanges);
+    }
+
+    @Override
+    public boolean supportsSharedCuts() {
+        return getMetadata().features().activeVersion() >= FeatureVersions.DATA_PATH;
+    }
+
+    @Override
+    public CompletableFuture<Optional<ScanTable.Response>> sendScanRequest(ScanTable.Request request) {
+        return scans.sendRequest(request);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.RoleSnapshot;
+import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.ReadBacklog;
@@ -20,6 +21,7 @@ import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -146,6 +148,16 @@ public interface Database {
      */
     default CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
         throw new UnsupportedOperationException("supportsViewCuts is false");
+    }
+
+    /** Returns whether all nodes answer {@link #sendScanRequest}. */
+    default boolean supportsSharedCuts() {
+        return false;
+    }
+
+    /** Passes {@code request} to the {@link ScanTable} that has its scan. The result is empty if that node does not answer. */
+    default CompletableFuture<Optional<ScanTable.Response>> sendScanRequest(ScanTable.Request request) {
+        throw new UnsupportedOperationException("supportsSharedCuts is false");
     }
 
     /** Returns the cut that {@link ViewCut#retainSnapshots} has kept, on any coordinator. It sends no message. */

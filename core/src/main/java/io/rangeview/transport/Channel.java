@@ -18,7 +18,8 @@ public enum Channel {
     BACKUP,
     STATUS,
     DISK,
-    TRACE;
+    TRACE,
+    SCAN;
 
     /** Returns whether consensus or flow control depends on the channel, so that a full queue drops its messages last. */
     public boolean isControl() {

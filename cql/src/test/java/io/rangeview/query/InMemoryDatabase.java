@@ -16,6 +16,7 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.ViewCut;
+import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
 import io.rangeview.request.ConditionalBatchResult;
@@ -100,6 +101,7 @@ final class InMemoryDatabase implements Database {
 
     boolean canConfirmRoles = true;
     boolean supportsViewCuts = true;
+    boolean isScanTableDown;
 
     /** Whether cuts list their key changes, which must be those of a view without buckets. */
     boolean hasKeyHistory;
@@ -113,6 +115,7 @@ final class InMemoryDatabase implements Database {
     boolean isClockSynchronized = true;
     long timeUncertaintyMicros;
 
+    private final ScanTable scans = new ScanTable();
     private final AppliedRange range = new AppliedRange();
     private final Map<String, Role> roles = new TreeMap<>();
     private final List<Runnable> pendingTasks = new ArrayList<>();
@@ -319,6 +322,19 @@ final class InMemoryDatabase implements Database {
                     key -> ViewBuckets.findBuckets(view) != null || keys.containsKey(key),
                     request.isSerial());
         });
+    }
+
+    @Override
+    public boolean supportsSharedCuts() {
+        return supportsViewCuts;
+    }
+
+    @Override
+    public CompletableFuture<Optional<ScanTable.Response>> sendScanRequest(ScanTable.Request request) {
+        return CompletableFuture.completedFuture(
+                isScanTableDown
+                        ? Optional.empty()
+                        : Optional.of(scans.handleRequest(request, range.getNowMicros() * 1000)));
     }
 
     @Override

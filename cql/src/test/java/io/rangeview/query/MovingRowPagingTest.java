@@ -32,7 +32,7 @@ final class MovingRowPagingTest {
             "SELECT id FROM by_eta WHERE depot = 0 AND eta IN (0, 2, 4, 7, 9, 11) ORDER BY eta DESC",
             "SELECT id FROM by_eta WHERE depot IN (-1, 0, 1)",
             "SELECT id FROM by_eta PER PARTITION LIMIT 9",
-            "SELECT id FROM by_eta WHERE token(depot) >= token(0)");
+            "SELECT id FROM by_eta WHERE token(depot) >= token(0) LIMIT 1000");
 
     private final QueryFixture fixture = new QueryFixture(
             "CREATE TABLE loads (id int PRIMARY KEY, depot int, eta int, weight int)",

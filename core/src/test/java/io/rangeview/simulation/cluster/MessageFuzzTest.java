@@ -12,7 +12,10 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
+import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.request.RetainedCut;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.ByteMutator;
 import io.rangeview.simulation.SimulatedDisk;
@@ -212,6 +215,11 @@ final class MessageFuzzTest {
         UUID traceId = new UUID(1, cluster.getMachine(1).getDisk().getNodeId());
         cluster.getMachine(0).callNode(node -> {
             var _ = node.getDatabase().findTraceStore().fetchTrace(traceId);
+            for (long scanId = 0; scanId < 16; scanId++) {
+                var _ = node.getDatabase()
+                        .sendScanRequest(new ScanTable.Request(
+                                scanId, KeyRange.ofKey(new byte[] {1}), null, new RetainedCut(List.of()), false));
+            }
         });
         awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));
         // It verifies the files, and then fails because the table exists.

@@ -82,10 +82,12 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     /** The page has no cursor, so the later ones use no cut either. */
     static CompletableFuture<ScannedPage> scanCurrentRows(
             Execution execution, Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
-        return scanner.apply(new PageSnapshots(execution.database())).thenApply(page -> {
-            page.rows().addWarnings(List.of(LOST_CUT_WARNING));
-            return page;
-        });
+        return scanner.apply(new PageSnapshots(execution.database())).thenApply(CutPager::addLostCutWarning);
+    }
+
+    static ScannedPage addLostCutWarning(ScannedPage page) {
+        page.rows().addWarnings(List.of(LOST_CUT_WARNING));
+        return page;
     }
 
     private boolean isRefreshDue(RetainedCut cut) {

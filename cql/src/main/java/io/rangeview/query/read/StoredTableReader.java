@@ -129,7 +129,14 @@ record StoredTableReader(CompiledSelect select) {
         boolean usesCut = state == null && cutScanner.isRequired();
         // The pages of an IN hash all their keys, which DISTINCT would skip.
         boolean pagesInCut = cutScanner.isTokenScan() || (!select.isDistinct && !isReversed);
-        if (usesCut && pagesInCut && isPaged) {
+        boolean sharesCut = SharedCutPager.isPartOfScan(cutScanner);
+        if (sharesCut && state == null) {
+            scannedPage = new SharedCutPager(cutScanner, rangeScanner)
+                    .readFirstPage(() -> new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner)
+                            .readFirstPage());
+        } else if (sharesCut && start != null && state != null && state.cursor() instanceof CutCursor cursor) {
+            scannedPage = new SharedCutPager(cutScanner, rangeScanner).readLaterPage(cursor);
+        } else if (usesCut && pagesInCut && isPaged) {
             scannedPage =
                     new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner).readFirstPage();
         } else if (start != null
