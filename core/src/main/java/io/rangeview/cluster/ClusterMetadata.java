@@ -132,6 +132,15 @@ public record ClusterMetadata(
                 .toList();
     }
 
+    /** Returns the site that gets the majority of every Raft group, or null. Of two sites, that is the preferred one, so that the other may be lost. */
+    public @Nullable String findMajoritySite() {
+        if (preferredSite == null || features.activeVersion() < FeatureVersions.DATA_PATH) {
+            return null;
+        }
+        List<String> sites = listSites();
+        return sites.size() == 2 && sites.contains(preferredSite) ? preferredSite : null;
+    }
+
     public int countActiveMembers() {
         return (int) members.stream().filter(Member::isActive).count();
     }

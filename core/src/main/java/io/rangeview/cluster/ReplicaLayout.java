@@ -32,6 +32,8 @@ public record ReplicaLayout(int replicaCount, int witnessCount) {
      */
     public static final ReplicaLayout TWO_WITNESSES = new ReplicaLayout(3, 2);
 
+    public static final int MIN_NODE_COUNT_FOR_DEFAULT_WITNESSES = 9;
+
     public ReplicaLayout {
         if (replicaCount != 3 && replicaCount != 5) {
             throw new IllegalArgumentException("the replica count must be 3 or 5, got " + replicaCount);

@@ -6,8 +6,6 @@ import picocli.CommandLine.Option;
 
 /** The options that choose the {@link ReplicaLayout} of a new cluster. */
 public final class ReplicaLayoutArguments {
-    private static final int MIN_NODE_COUNT_FOR_DEFAULT_WITNESSES = 9;
-
     @Option(
             names = "--replicas",
             paramLabel = "3|5",
@@ -26,7 +24,7 @@ public final class ReplicaLayoutArguments {
 
     /** Returns the layout of a new cluster of {@code nodeCount} nodes. See journal/design/witnesses.md for its cost. */
     public static ReplicaLayout getDefaultLayout(int nodeCount) {
-        return nodeCount >= MIN_NODE_COUNT_FOR_DEFAULT_WITNESSES
+        return nodeCount >= ReplicaLayout.MIN_NODE_COUNT_FOR_DEFAULT_WITNESSES
                 ? ReplicaLayout.TWO_WITNESSES
                 : ReplicaLayout.THREE_REPLICAS;
     }

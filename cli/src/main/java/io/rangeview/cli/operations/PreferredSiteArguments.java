@@ -18,7 +18,8 @@ final class PreferredSiteArguments {
     @Option(
             names = "--preferred-site",
             paramLabel = "NAME",
-            description = "Lead all ranges from this site, whose writes then take one round trip between sites.")
+            description =
+                    "Lead all ranges from this site, whose writes then take one round trip between sites. Of two sites, it also gets every majority, and so two thirds of the data.")
     @Nullable
     String site;
 

@@ -254,6 +254,7 @@ final class MetadataLeader {
         List<Long> voters = VoterSelector.selectVoters(
                 members,
                 metadata.replicaLayout(),
+                metadata.findMajoritySite(),
                 current.voters(),
                 nodeId -> nodeId == runtime.nodeId() || group.isCaughtUp(nodeId));
         List<Long> learners = members.stream()

@@ -23,7 +23,7 @@ public final class InitialPlacement {
 
     /** Places {@code rangeCount} ranges on the active {@code members}, of which there must be at least one. */
     public static List<RangePlacement> placeRanges(List<Member> members, int rangeCount, ReplicaLayout layout) {
-        PlacementModel model = new PlacementModel(members, rangeCount);
+        PlacementModel model = new PlacementModel(members, rangeCount, null);
         int nodeCount = model.getActiveNodes().size();
         int replicaCount = Math.min(layout.getVoterCount(), nodeCount);
         int copysetCount = Math.min(rangeCount, nodeCount * COPYSETS_PER_NODE / replicaCount);

@@ -71,7 +71,7 @@ final class MovePlanner {
         this.maxMovesPerReceiver = maxMovesPerReceiver;
         this.activeMemberCount = metadata.countActiveMembers();
         this.layout = metadata.replicaLayout();
-        this.model = new PlacementModel(metadata.members(), ranges.size());
+        this.model = new PlacementModel(metadata.members(), ranges.size(), metadata.findMajoritySite());
         this.diskBudget = new DiskBudget(ranges, health.diskUsages());
         this.isMovable = new boolean[ranges.size()];
         for (int range = 0; range < ranges.size(); range++) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Five replicas in three racks so come as 2, 2 and 1. A conflict between view slots counts twice, which gives each rack one of those.
  * View slots are balanced among themselves, and the other slots then even out the totals.
+ *
+ * <p>With a <em>majority site</em>, the conflict between sites is instead a deviation from its share: two view slots, and one further slot. It then
+ * has a majority of the voters and two replicas, which a write needs, and the other site keeps a copy.
  */
 final class PlacementModel {
     private static final int MACHINE_CONFLICT_COST = 3;
@@ -29,6 +32,9 @@ final class PlacementModel {
 
     /** Exceeds all machine and rack conflicts of one replica together. */
     private static final int SITE_CONFLICT_COST = 32;
+
+    private static final int MAJORITY_SITE_VIEW_SLOT_COUNT = 2;
+    private static final int MAJORITY_SITE_FURTHER_SLOT_COUNT = 1;
 
     /** A member and its load. */
     static final class Node {
@@ -74,9 +80,11 @@ final class PlacementModel {
     private final Map<Long, Node> nodesById = new HashMap<>();
     private final List<Node> activeNodes = new ArrayList<>();
     private final List<List<Node>> replicasByRange = new ArrayList<>();
-    private final boolean hasSeveralSites;
+    private final boolean spreadsOverSites;
+    private final @Nullable String majoritySite;
 
-    PlacementModel(List<Member> members, int rangeCount) {
+    PlacementModel(List<Member> members, int rangeCount, @Nullable String majoritySite) {
+        this.majoritySite = majoritySite;
         Map<String, Integer> siteIndexes = new HashMap<>();
         Map<String, Integer> rackIndexes = new HashMap<>();
         Map<String, Integer> machineIndexes = new HashMap<>();
@@ -91,7 +99,7 @@ final class PlacementModel {
                 activeNodes.add(node);
             }
         }
-        hasSeveralSites = siteIndexes.size() > 1;
+        spreadsOverSites = siteIndexes.size() > 1 && majoritySite == null;
         for (int range = 0; range < rangeCount; range++) {
             replicasByRange.add(new ArrayList<>());
         }
@@ -371,7 +379,26 @@ final class PlacementModel {
                 cost += weight * getPairCost(replica, target);
             }
         }
-        return cost;
+        return cost
+                + (majoritySite != null && isInMajoritySite(target) != lacksShare(range, source, isViewSlot)
+                        ? SITE_CONFLICT_COST
+                        : 0);
+    }
+
+    /** Returns whether the majority site has less than its share of the view slots, or of the further ones, without {@code source}. */
+    private boolean lacksShare(int range, @Nullable Node source, boolean isViewSlot) {
+        int slotCount = 0;
+        for (int slot = 0; slot < getReplicas(range).size(); slot++) {
+            Node replica = getReplicas(range).get(slot);
+            if (ReplicaLayout.isViewSlot(slot) == isViewSlot && !replica.equals(source) && isInMajoritySite(replica)) {
+                slotCount++;
+            }
+        }
+        return slotCount < (isViewSlot ? MAJORITY_SITE_VIEW_SLOT_COUNT : MAJORITY_SITE_FURTHER_SLOT_COUNT);
+    }
+
+    private boolean isInMajoritySite(Node node) {
+        return node.member.info().site().equals(majoritySite);
     }
 
     private int getPairCost(Node first, Node second) {
@@ -380,7 +407,7 @@ final class PlacementModel {
     }
 
     private int getSiteAndRackCost(Node first, Node second) {
-        return (hasSeveralSites && first.siteIndex == second.siteIndex ? SITE_CONFLICT_COST : 0)
+        return (spreadsOverSites && first.siteIndex == second.siteIndex ? SITE_CONFLICT_COST : 0)
                 + (first.rackIndex == second.rackIndex ? RACK_CONFLICT_COST : 0);
     }
 

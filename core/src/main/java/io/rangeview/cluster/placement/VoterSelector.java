@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the voters of the metadata group: one, three or five, spread over sites, racks and machines. An even count would
@@ -20,16 +21,28 @@ public final class VoterSelector {
 
     private VoterSelector() {}
 
+    /** As the other overload, without a majority site. */
+    public static List<Long> selectVoters(
+            List<Member> members, ReplicaLayout layout, List<Long> currentVoters, LongPredicate isCaughtUp) {
+        return selectVoters(members, layout, null, currentVoters, isCaughtUp);
+    }
+
     /**
      * Returns the voters that the group should change to now, in ascending order. Only a caught-up member becomes a
      * voter, and a caught-up majority remains.
+     *
+     * @param majoritySite the one of two sites that gets the odd voter, or null
      */
     public static List<Long> selectVoters(
-            List<Member> members, ReplicaLayout layout, List<Long> currentVoters, LongPredicate isCaughtUp) {
+            List<Member> members,
+            ReplicaLayout layout,
+            @Nullable String majoritySite,
+            List<Long> currentVoters,
+            LongPredicate isCaughtUp) {
         List<Member> candidates = members.stream()
                 .filter(member -> currentVoters.contains(member.getId()) || isCaughtUp.test(member.getId()))
                 .toList();
-        List<Long> voters = selectAmong(candidates, layout, currentVoters);
+        List<Long> voters = selectAmong(candidates, layout, majoritySite, currentVoters);
         // An operator's removal must end even if every possible successor is dead.
         boolean mayShrink = voters.size() > 1
                 && candidates.stream()
@@ -37,7 +50,8 @@ public final class VoterSelector {
                                 member.leaveCause() == LeaveCause.OPERATOR && currentVoters.contains(member.getId()));
         boolean isTemporaryShrink = !mayShrink
                 && voters.size() < currentVoters.size()
-                && voters.size() < getExpectedVoterCount(members, layout);
+                && voters.size()
+                        < selectAmong(members, layout, majoritySite, List.of()).size();
         boolean hasCaughtUpMajority = voters.stream().filter(isCaughtUp::test).count() > voters.size() / 2;
         List<Long> result = hasCaughtUpMajority && !isTemporaryShrink ? voters : currentVoters;
         return result.stream().sorted().toList();
@@ -45,10 +59,11 @@ public final class VoterSelector {
 
     /** Returns the number of voters once all members have caught up. */
     public static int getExpectedVoterCount(List<Member> members, ReplicaLayout layout) {
-        return selectAmong(members, layout, List.of()).size();
+        return selectAmong(members, layout, null, List.of()).size();
     }
 
-    private static List<Long> selectAmong(List<Member> members, ReplicaLayout layout, List<Long> currentVoters) {
+    private static List<Long> selectAmong(
+            List<Member> members, ReplicaLayout layout, @Nullable String majoritySite, List<Long> currentVoters) {
         List<Member> candidates =
                 new ArrayList<>(members.stream().filter(Member::isActive).toList());
         int voterCount =
@@ -56,10 +71,18 @@ public final class VoterSelector {
         List<Member> chosen = new ArrayList<>();
         Comparator<Member> order = Comparator.<Member>comparingLong(
                         member -> countMatches(chosen, member, NodeInfo::site))
+                .thenComparing(member -> !member.info().site().equals(majoritySite))
                 .thenComparingLong(member -> countMatches(chosen, member, NodeInfo::getQualifiedRack))
                 .thenComparingLong(member -> countMatches(chosen, member, NodeInfo::machine))
                 .thenComparing(member -> !currentVoters.contains(member.getId()))
                 .thenComparingInt(Member::number);
+        if (majoritySite != null) {
+            long siteSize = candidates.stream()
+                    .filter(member -> member.info().site().equals(majoritySite))
+                    .count();
+            // Three voters with a majority in that site are better than five without.
+            voterCount = siteSize == 2 ? Math.min(voterCount, 3) : voterCount;
+        }
         while (chosen.size() < voterCount) {
             Member next = Collections.min(candidates, order);
             candidates.remove(next);

@@ -445,8 +445,7 @@ public final class ChainVerifier {
                                     replica.getRange());
                         } else if (!replica.isClosed()) {
                             LOGGER.warn(
-                                    "Range {}: no other replica answers, so this one serves reads alone and refuses writes",
-                                    replica.getRange());
+                                    "Range {}: no other replica answers, so this one serves alone", replica.getRange());
                             detector.handlePassedEntryAudit();
                             startCheck(listVoters());
                         }

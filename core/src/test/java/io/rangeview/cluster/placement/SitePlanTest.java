@@ -4,6 +4,7 @@ import static io.rangeview.cluster.metadata.MetadataFixture.NODE_DOWN_TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.InternalCommand.JoinNode;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.MetadataCommand.SetPreferredSite;
@@ -11,6 +12,7 @@ import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.metadata.MetadataFixture;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
 import java.util.Collections;
 import java.util.List;
@@ -134,9 +136,59 @@ class SitePlanTest {
     }
 
     private void createCluster(String sites, boolean hasFiveReplicas) {
+        createCluster(sites, hasFiveReplicas, FeatureVersions.FIRST);
+    }
+
+    private void createCluster(String sites, boolean hasFiveReplicas, int featureVersion) {
         cluster = new MetadataFixture(
-                sites, RANGE_COUNT, hasFiveReplicas ? ReplicaLayout.FIVE_REPLICAS : ReplicaLayout.THREE_REPLICAS);
+                sites,
+                RANGE_COUNT,
+                hasFiveReplicas ? ReplicaLayout.FIVE_REPLICAS : ReplicaLayout.THREE_REPLICAS,
+                featureVersion);
         cluster.runUntilStable();
+    }
+
+    /** The planner of an earlier build would move the replicas back. */
+    @Test
+    void preferredOneOfTwoSitesGetsNoReplicaBeforeFeatureVersion8() {
+        createCluster("ABAB", false, FeatureVersions.CORRECTED_APPLY);
+
+        cluster.submit(new SetPreferredSite("site-B"));
+        cluster.runUntilStable();
+
+        assertThat(cluster.getStartedMoveCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ABAB, false", "ABABAB, false", "AAAAAABB, false", "ABABABAB, true", "ABABAB, true", "AAAAAABBBB, true"
+    })
+    void preferredOneOfTwoSitesGetsEveryMajority(String sites, boolean hasFiveReplicas) {
+        createCluster(sites, hasFiveReplicas, FeatureVersions.DATA_PATH);
+
+        cluster.submit(new SetPreferredSite("site-B"));
+        cluster.runUntilStable();
+
+        ClusterMetadata metadata = cluster.getMetadata();
+        for (RangePlacement placement : metadata.ranges()) {
+            assertThat(listSites(placement.getViewReplicas())).containsExactlyInAnyOrder("site-A", "site-B", "site-B");
+            assertThat(Collections.frequency(listSites(placement.getVoters()), "site-B"))
+                    .isEqualTo(placement.getVoters().size() / 2 + 1);
+        }
+        List<Long> voters = VoterSelector.selectVoters(
+                metadata.members(), metadata.replicaLayout(), metadata.findMajoritySite(), List.of(), _ -> true);
+        assertThat(Collections.frequency(listSites(voters), "site-B")).isEqualTo(voters.size() / 2 + 1);
+    }
+
+    @Test
+    void thirdSiteEndsTheMajorityOfThePreferredOne() {
+        createCluster("ABAB", false, FeatureVersions.DATA_PATH);
+        cluster.submit(new SetPreferredSite("site-B"));
+        cluster.runUntilStable();
+
+        cluster.addNode('C');
+        cluster.runUntilStable();
+
+        assertSpreadOverSites();
     }
 
     private Map<Long, Integer> countLeaders() {

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Puts machine i in site i % 3.
+ * Puts machine i in site i % 3, or i % 2.
  *
- * @param roundTripMillis between the sites 0 and 1, 0 and 2, and 1 and 2; empty for a cluster of one site
+ * @param roundTripMillis between the sites 0 and 1, 0 and 2, and 1 and 2; only the first for two sites, and empty for one
  */
 public record SiteLayout(List<Integer> roundTripMillis) {
     static final SiteLayout ONE_SITE = new SiteLayout(List.of());
@@ -23,15 +23,16 @@ public record SiteLayout(List<Integer> roundTripMillis) {
         if (roundTripMillis.isEmpty()) {
             return NodeInfo.DEFAULT_SITE;
         }
+        int siteCount = roundTripMillis.size() == 1 ? 2 : 3;
         for (int otherIndex = 0; otherIndex < machineIndex; otherIndex++) {
-            if (otherIndex % 3 != machineIndex % 3) {
+            if (otherIndex % siteCount != machineIndex % siteCount) {
                 network.setDistance(
                         SimulatedNetwork.getAddress(machineIndex),
                         SimulatedNetwork.getAddress(otherIndex),
-                        Duration.ofMillis(roundTripMillis.get(machineIndex % 3 + otherIndex % 3 - 1))
+                        Duration.ofMillis(roundTripMillis.get(machineIndex % siteCount + otherIndex % siteCount - 1))
                                 .toNanos());
             }
         }
-        return "site" + machineIndex % 3;
+        return "site" + machineIndex % siteCount;
     }
 }

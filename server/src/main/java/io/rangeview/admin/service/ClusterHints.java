@@ -50,6 +50,7 @@ public final class ClusterHints {
         if (metadata.roles().stream().anyMatch(Role::isSuspended)) {
             hints.add(RoleSnapshot.SUSPENDED_CAUSE);
         }
+        findWitnessHint(metadata).ifPresent(hints::add);
         hints.addAll(SiteStatus.listHints(metadata));
         hints.addAll(listRackHints(metadata));
         for (Table view : metadata.schema().getViews()) {
@@ -102,6 +103,19 @@ public final class ClusterHints {
             }
         }
         return hints;
+    }
+
+    /** A cluster that was founded at that size without witnesses has declined them. */
+    private static Optional<String> findWitnessHint(ClusterMetadata metadata) {
+        int minNodeCount = ReplicaLayout.MIN_NODE_COUNT_FOR_DEFAULT_WITNESSES;
+        if (!metadata.replicaLayout().equals(ReplicaLayout.THREE_REPLICAS)
+                || metadata.identity().initialNodeCount() >= minNodeCount
+                || metadata.countActiveMembers() < minNodeCount) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "the cluster has grown to " + metadata.countActiveMembers()
+                        + " nodes, and two failures can stop all views; a new one of this size would have witnesses: run 'rangeview replication --witnesses 2'");
     }
 
     public static Optional<String> findRangeCountHint(int rangeCount, int nodeCount, ReplicaLayout layout) {

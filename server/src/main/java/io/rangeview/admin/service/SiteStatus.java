@@ -43,9 +43,12 @@ final class SiteStatus {
     static List<String> listHints(ClusterMetadata metadata) {
         List<String> sites = metadata.listSites();
         List<String> hints = new ArrayList<>();
-        if (sites.size() == 2) {
+        if (metadata.findMajoritySite() != null) {
+            hints.add("the loss of site " + metadata.findMajoritySite()
+                    + " is not tolerated, because it gets each range's majority; add a third site");
+        } else if (sites.size() == 2) {
             hints.add(
-                    "a site's loss is not tolerated, because one of two sites has each range's majority; add a third site");
+                    "a site's loss is not tolerated, because one of two sites has each range's majority; add a third site, or give one all majorities with 'rangeview replication --preferred-site NAME'");
         }
         if (sites.size() > ReplicaLayout.VIEW_SLOT_COUNT) {
             hints.add("each view range is in only three of the " + sites.size()

@@ -29,9 +29,21 @@ class ClusterHintsTest {
             node.addMember(nodeId, "127.0.0." + nodeId);
         }
         assertThat(listHints())
-                .singleElement()
-                .asString()
-                .startsWith("2 ranges are too few for 9 nodes, so at least 3 of them");
+                .satisfiesExactly(
+                        hint -> assertThat(hint).startsWith("2 ranges are too few for 9 nodes, so at least 3 of them"),
+                        hint -> assertThat(hint).contains("witnesses"));
+    }
+
+    @Test
+    void recommendsWitnessesOnceTheClusterHasGrownToNineNodes() {
+        for (int nodeId = 4; nodeId <= 8; nodeId++) {
+            node.addMember(nodeId, "127.0.0." + nodeId);
+        }
+        assertThat(listHints()).noneMatch(hint -> hint.contains("witnesses"));
+
+        node.addMember(9, "127.0.0.9");
+
+        assertThat(listHints()).anyMatch(hint -> hint.endsWith("run 'rangeview replication --witnesses 2'"));
     }
 
     @Test
