@@ -74,6 +74,7 @@ public final class VersionRecorder {
             observeCluster(simulation.getCluster());
             simulation.run();
         }
+        recordFencedSurvivors();
         ShipmentCluster cluster = new ShipmentCluster(1, 4);
         observeCluster(cluster.getCluster());
         MessageFuzzTest.causeTrafficOnEveryChannel(cluster, new SplittableRandom(1));
@@ -88,6 +89,15 @@ public final class VersionRecorder {
                         .map(RecordedMetadataLog.Recorder::finishLog)
                         .toList(),
                 VersionRecording.listDeclarations(values));
+    }
+
+    /** Planned stops and fenced survivors send messages of their own, and batches then stay unfinished. */
+    private void recordFencedSurvivors() {
+        for (long seed = 0; seed < 2; seed++) {
+            ClusterSimulation simulation = new ClusterSimulation(Scenario.FENCED_SURVIVORS, Workload.LEDGER, seed);
+            observeCluster(simulation.getCluster());
+            simulation.run();
+        }
     }
 
     /** Returns commands that no simulated operator submits. */
