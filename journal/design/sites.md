@@ -107,3 +107,15 @@ The drill's last phase, with the whole load in site1, has one result: **65 ms** 
 
 - That view reads of 33 ms were the server's. The Python driver leaves Nagle's algorithm on, so a read waited in the client for the answer to the previous write on its connection.
 - That the slot pairing alone keeps reads local. A node without the range chose a random slot, and pages beyond the cache went to the preferred leader.
+
+## Two sites
+
+Balanced placement gave each site the majority of half of the ranges, so the loss of either stopped all views. The preferred site now gets two view slots and one further slot of every range, and the odd metadata voter.
+
+| Option | Verdict |
+| --- | --- |
+| A setting of its own | A majority outside the leaders' site would add a round trip to every write, so nobody would choose two different sites |
+| A cost for each voter outside the preferred site, beside the conflicts of pairs | With five voters, no weight works. Above 32, all three replicas can end in that site; below, a range with one replica and both witnesses there finds no single improving move |
+| A cost for each deviation from the site's share, for view slots and further slots separately | Chosen. Every wrong placement has an improving move |
+
+In the simulation, four nodes of eight keep writes, views and the metadata group after the other four have crashed (`TwoSiteTest`). It was not run on real processes.
