@@ -16,6 +16,7 @@ final class TabletSet {
     private final List<Run> runs;
     private final long lastRunNumber;
     private final long runBytes;
+    private final long newestRunBytes;
 
     /** {@code tablets} ascend and cover {@link #getAllKeys}, and {@code runs} has the newest first. */
     TabletSet(List<Tablet> tablets, List<Run> runs, long lastRunNumber) {
@@ -23,6 +24,7 @@ final class TabletSet {
         this.runs = runs;
         this.lastRunNumber = lastRunNumber;
         this.runBytes = runs.stream().mapToLong(Run::countBytes).sum();
+        this.newestRunBytes = runs.isEmpty() ? 0 : runs.getFirst().countBytes();
     }
 
     static KeyRange getAllKeys() {
@@ -43,6 +45,10 @@ final class TabletSet {
 
     long getRunBytes() {
         return runBytes;
+    }
+
+    long getNewestRunBytes() {
+        return newestRunBytes;
     }
 
     /** Returns the number of tablets for a key above them all. */

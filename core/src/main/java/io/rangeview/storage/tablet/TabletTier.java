@@ -102,9 +102,12 @@ public final class TabletTier implements DiskTier {
         merger.scheduleStep();
     }
 
+    /** The newest run does not count, because the merger has until the next checkpoint to make up for it. */
     @Override
     public Backlog getBacklog() {
-        double runFraction = (double) committer.getSet().getRunBytes() / options.getMaxRunBytes();
+        TabletSet set = committer.getSet();
+        long excusedBytes = Math.min(set.getNewestRunBytes(), options.runBytes());
+        double runFraction = (double) (set.getRunBytes() - excusedBytes) / options.getMaxRunBytes();
         return Collections.max(List.of(Backlog.classify(runFraction, GROWING_RUN_FRACTION), wrappedTier.getBacklog()));
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Backlog;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MapCheckpoint;
 import io.rangeview.storage.StoreIterator;
@@ -75,6 +76,19 @@ final class TabletMergerTest {
             assertThat(fixture.tier.getSet().getRunBytes())
                     .isLessThan(OPTIONS.getMaxRunBytes() + 2 * writes.getByteCount());
         }
+    }
+
+    @Test
+    void onlyASecondUnmergedCheckpointIsABacklog() {
+        fixture.writeRows(IntStream.range(0, ROW_COUNT));
+        overwriteRows(20);
+        WriteSet writes = new WriteSet();
+        IntStream.range(0, 1500).forEach(id -> writes.put(Family.ROWS, encodeKey(13 * id), new byte[200]));
+
+        fixture.writeCheckpoint(writes);
+        assertThat(fixture.tier.getBacklog()).isEqualTo(Backlog.NONE);
+        fixture.writeCheckpoint(writes);
+        assertThat(fixture.tier.getBacklog()).isNotEqualTo(Backlog.NONE);
     }
 
     @Test
