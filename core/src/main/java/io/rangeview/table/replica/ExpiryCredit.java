@@ -18,10 +18,13 @@ final class ExpiryCredit {
     private static final int STEP_ROW_COUNT = PartitionEditor.MAX_DELETED_ROWS_PER_ENTRY;
 
     /** Rows fall due at whole seconds, and a higher factor would remove each second's rows in a shorter burst. */
-    private static final double PUNCTUAL_FACTOR = 1.25;
+    private static final double PUNCTUAL_FACTOR = 1.125;
 
-    /** The factor grows by 1 up to this lag, because the purge of each row's tombstone takes a second step. */
-    private static final double FULL_LAG_MICROS = TimeUnit.SECONDS.toMicros(10);
+    /**
+     * The factor grows by 1 up to this lag, because the purge of each row's tombstone takes a second step. Faster growth would add load after
+     * every short overload.
+     */
+    private static final double FULL_LAG_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     private static final int MAX_STEP_COUNT = 32;
 
