@@ -1,5 +1,6 @@
 package io.rangeview.view.subscriber;
 
+import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.storage.Store;
 import io.rangeview.table.replica.StoreFlusher;
@@ -23,10 +24,15 @@ final class BuildCheckpointer {
     /** Bounds how much a restarted node has to catch up. */
     private static final long IDLE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** Tasks that end within this time share one pass over the groups. */
+    private static final long COMPLETION_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final ShardRuntime runtime;
     private final Store store;
     private final ViewWriter writer;
     private final StoreFlusher flusher;
+    private final Supplier<List<SegmentGroup>> groups;
+    private final CoalescedTask completionCheck;
     private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
     private List<Runnable> flushCallbacks = new ArrayList<>();
     private long lastFlushNanos;
@@ -36,7 +42,21 @@ final class BuildCheckpointer {
     /** The progress up to {@code startNanos}, whose callbacks run once it is durable. */
     private record Checkpoint(long flushNumber, long startNanos, List<Runnable> callbacks) {}
 
-    BuildCheckpointer(ShardRuntime runtime, Store store, ViewWriter writer) {
+    /** {@code completionListener} runs when the shard's last task has stored its rows. */
+    BuildCheckpointer(
+            ShardRuntime runtime,
+            Store store,
+            ViewWriter writer,
+            Supplier<List<SegmentGroup>> groups,
+            Runnable completionListener) {
+        this.groups = groups;
+        this.completionCheck =
+                new CoalescedTask(task -> runtime.loop().schedule(COMPLETION_CHECK_DELAY_NANOS, task), () -> {
+                    if (areAllComplete(groups.get())) {
+                        completionListener.run();
+                        flushIfDue();
+                    }
+                });
         this.runtime = runtime;
         this.store = store;
         this.writer = writer;
@@ -46,6 +66,11 @@ final class BuildCheckpointer {
 
     void recordProgress() {
         hasNewProgress = true;
+    }
+
+    /** Starts the flush that ends a build at once if no task remains. */
+    void recordCompletedTask() {
+        completionCheck.requestRun();
     }
 
     /** As {@link #flushStore}, but with the next timed flush. */
@@ -59,7 +84,7 @@ final class BuildCheckpointer {
         writer.runAfterWrite(() -> flusher.flushStore(callback));
     }
 
-    void flushIfDue(Supplier<List<SegmentGroup>> groups) {
+    void flushIfDue() {
         completeCheckpoints(store::isFlushComplete);
         if (isFlushing) {
             return;
@@ -71,18 +96,22 @@ final class BuildCheckpointer {
         if (hasNewProgress) {
             List<SegmentGroup> currentGroups = groups.get();
             addCheckpoint(currentGroups);
-            isDue |= currentGroups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE);
+            isDue |= areAllComplete(currentGroups);
         }
         if (isDue) {
             startFlush();
         }
     }
 
-    private void addCheckpoint(List<SegmentGroup> groups) {
+    private static boolean areAllComplete(List<SegmentGroup> currentGroups) {
+        return currentGroups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE);
+    }
+
+    private void addCheckpoint(List<SegmentGroup> currentGroups) {
         hasNewProgress = false;
         List<Runnable> callbacks = flushCallbacks;
         flushCallbacks = new ArrayList<>();
-        for (SegmentGroup group : groups) {
+        for (SegmentGroup group : currentGroups) {
             if (group.getState() == SegmentState.COMPLETE && !group.isCompletionFlushed()) {
                 callbacks.add(group::markCompletionFlushed);
             }
@@ -98,6 +127,9 @@ final class BuildCheckpointer {
         flushStore(() -> {
             isFlushing = false;
             completeCheckpoints(_ -> true);
+            if (hasNewProgress) {
+                flushIfDue();
+            }
         });
     }
 

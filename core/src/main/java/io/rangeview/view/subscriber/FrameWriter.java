@@ -125,6 +125,7 @@ final class FrameWriter {
         counters.add(Counters.Counter.COPIED_VIEW_BYTES, byteCount);
         if (group.getState() == SegmentState.COMPLETE) {
             counters.increment(Counters.Counter.COMPLETED_TASKS);
+            checkpointer.recordCompletedTask();
             if (group.hasUnreportedDrift()) {
                 environment
                         .metadataService()

@@ -82,7 +82,8 @@ public final class ViewHost {
         this.environment = environment;
         this.storage = storage;
         this.writer = new ViewWriter(environment.runtime(), storage, gate, registry, new StoppedRanges(environment));
-        this.checkpointer = new BuildCheckpointer(environment.runtime(), storage.getStore(), writer);
+        this.checkpointer = new BuildCheckpointer(
+                environment.runtime(), storage.getStore(), writer, registry::listGroups, this::requestProofs);
         FrameWriter frameWriter = new FrameWriter(environment, storage.getStore(), writer, checkpointer, gate);
         this.segments = new SegmentLifecycle(
                 environment.runtime().random(),
@@ -362,7 +363,7 @@ public final class ViewHost {
         updateDiskState();
         writer.storeAdvancedFeeds(CURSOR_RECORDS_PER_TICK);
         if (!registry.listViews().isEmpty()) {
-            checkpointer.flushIfDue(registry::listGroups);
+            checkpointer.flushIfDue();
         }
     }
 
