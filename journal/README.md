@@ -121,6 +121,7 @@ describes today's.
 - [Garbage collection](design/garbage-collection.md)
 - [A miscompiled key with compact object headers](design/compact-header-miscompilation.md)
 - [Encoded state and rows in apply](design/encoded-apply.md)
+- [Apply on encoded rows](design/row-image.md)
 - [Digests of token slices](design/slice-digests.md)
 - [How a node's threads share two CPUs](design/cpu-sharing.md)
 - [The cost of a hot row, and of pages in protocol version 5](design/hot-rows-and-pages.md)

@@ -6,7 +6,7 @@ import io.rangeview.table.row.RowScratch;
 
 /**
  * The buffers that consecutive {@link BatchApplier}s reuse, for any ranges. One thread uses it at a time, and no result of a batch refers
- * to it. The appliers themselves are not reused: they consist of references, and storing those into old objects costs the garbage collector.
+ * to it. The appliers themselves are not reused: they consist of references, and storing those into old objects costs the garbage collector. See journal/design/row-image.md.
  */
 public final class ApplyScratch {
     private final ApplyBudget idleBudget = new ApplyBudget(_ -> {});

@@ -42,16 +42,17 @@ public final class RowExpiry implements Encodable {
         if (lastSeconds == 0 && !rowCells.hasExpiringValue()) {
             return null;
         }
-        for (Cell cell : rowCells) {
-            if (!cell.isValue()) {
+        for (int index = 0; index < rowCells.size(); index++) {
+            Cell.Kind kind = rowCells.getKind(index);
+            if (kind != Cell.Kind.INLINE && kind != Cell.Kind.LARGE) {
                 continue;
             }
-            if (cell.stamp().expiresAtSeconds() == 0) {
+            if (rowCells.getStamp(index).expiresAtSeconds() == 0) {
                 isPermanent = true;
                 continue;
             }
             cells = cells.isEmpty() ? new ArrayList<>() : cells;
-            cells.add(CellExpiry.ofCell(cell));
+            cells.add(CellExpiry.ofCell(rowCells.get(index)));
             isPermanent |= cells.getLast().expiresAtSeconds() == 0;
             lastSeconds = Math.max(lastSeconds, cells.getLast().expiresAtSeconds());
         }

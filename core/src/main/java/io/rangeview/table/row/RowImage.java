@@ -3,6 +3,7 @@ package io.rangeview.table.row;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -185,6 +186,20 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     /** Returns the total length of the values, large ones included, and of the stamps of their elements. */
     long getValueBytes() {
         return valueBytes;
+    }
+
+    /** Creates no object for any other cell. */
+    public List<Cell> listLargeCells() {
+        if (largeCount == 0) {
+            return List.of();
+        }
+        List<Cell> largeCells = new ArrayList<>(largeCount);
+        for (int index = 0; index < cellCount; index++) {
+            if (getKind(index) == Cell.Kind.LARGE) {
+                largeCells.add(get(index));
+            }
+        }
+        return largeCells;
     }
 
     /** Returns whether one of {@code columnIds} has a large cell. */

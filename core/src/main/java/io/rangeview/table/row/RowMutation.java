@@ -54,9 +54,11 @@ public record RowMutation(
         return new RowMutation(key, null, List.of(), largeColumnIds);
     }
 
-    /** Returns the write that replaces a row of {@code oldCells} with {@code record}, without unchanged large cells. */
+    /** Returns the write that replaces a row of {@code allOldCells} with {@code record}, without unchanged large cells. */
     public static RowMutation createUpdate(
-            byte[] key, byte @Nullable [] record, List<Cell> oldCells, List<Cell> newCells, ValueLoader loader) {
+            byte[] key, byte @Nullable [] record, List<Cell> allOldCells, List<Cell> allNewCells, ValueLoader loader) {
+        List<Cell> oldCells = allOldCells instanceof RowImage image ? image.listLargeCells() : allOldCells;
+        List<Cell> newCells = allNewCells instanceof RowImage image ? image.listLargeCells() : allNewCells;
         if (containsLargeValues(oldCells, newCells) && containsLargeValues(newCells, oldCells)) {
             return new RowMutation(key, record, List.of(), List.of());
         }

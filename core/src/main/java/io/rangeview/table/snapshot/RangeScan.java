@@ -263,14 +263,13 @@ public final class RangeScan implements AutoCloseable {
         BaseRow row = BaseRow.decodeLiveCells(record);
         visitor.visitRow(key, record, row, scanner);
         LargeCellKeys cellKeys = null;
-        for (Cell cell : row.cells()) {
-            if (checksLargeCells && cell.isLarge()) {
-                cellKeys = LargeCellKeys.reuseOrCreate(cellKeys, key);
-                // The scanner reads all values of a row with the first.
-                scannedBytes += scanner.hasLoadedValue() || isDamageExpected
-                        ? scanner.loadValue(cell).length
-                        : deferredCells.addCell(cellKeys, cell);
-            }
+        for (Cell cell : checksLargeCells ? row.cells().listLargeCells() : List.<Cell>of()) {
+
+            cellKeys = LargeCellKeys.reuseOrCreate(cellKeys, key);
+            // The scanner reads all values of a row with the first.
+            scannedBytes += scanner.hasLoadedValue() || isDamageExpected
+                    ? scanner.loadValue(cell).length
+                    : deferredCells.addCell(cellKeys, cell);
         }
     }
 
