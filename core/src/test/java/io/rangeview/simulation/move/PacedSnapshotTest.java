@@ -2,6 +2,7 @@ package io.rangeview.simulation.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.Node;
 import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.cluster.Machine;
@@ -52,9 +53,9 @@ final class PacedSnapshotTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[entries after the last snapshot]")
+    @ExpectedFailure(message = "[bytes of later snapshots]")
     void catchesUpIfItsDiskIsSlowerThanTheWrites() {
-        assertCatchesUpDuringLargeWrites(Duration.ofMillis(30));
+        assertCatchesUpDuringLargeWrites(Duration.ofMillis(50));
     }
 
     private void assertCatchesUpDuringLargeWrites(Duration diskLatency) {
@@ -64,7 +65,13 @@ final class PacedSnapshotTest {
 
         receiver.start();
         receiver.getDisk().setLatencyNanos(diskLatency.toNanos());
-        writeLargeRows(5 * PARTITION_COUNT);
+        writeLargeRows(3 * PARTITION_COUNT);
+        long restoredBytes = cluster.getCounter(receiver, Counter.RESTORED_BYTES);
+        writeLargeRows(2 * PARTITION_COUNT);
+
+        assertThat(cluster.getCounter(receiver, Counter.RESTORED_BYTES) - restoredBytes)
+                .as("bytes of later snapshots")
+                .isZero();
 
         RaftLog log = receiver.getProcess().getRaftLog();
         assertThat(log.getBaseIndex(0)).as("index of the last snapshot").isGreaterThan(PARTITION_COUNT);
