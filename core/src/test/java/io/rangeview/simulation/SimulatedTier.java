@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.BulkWriteTarget;
@@ -15,7 +16,6 @@ import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.WriteSetBulkWriter;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -81,26 +81,31 @@ public final class SimulatedTier implements DiskTier {
 
     @Override
     public BulkWriter openBulkWriter(RangeBounds range, BulkWriteTarget target) {
-        var records = new WriteSet();
-        return new WriteSetBulkWriter(records, allWrites -> {
-            var rows = new WriteSet();
-            var otherWrites = new WriteSet();
-            for (WriteSet.Operation operation : allWrites.getOperations()) {
-                switch (operation) {
-                    case WriteSet.Put put ->
-                        (put.family() == Family.ROWS ? rows : otherWrites).put(put.family(), put.key(), put.value());
-                    case WriteSet.Delete delete -> otherWrites.delete(delete.family(), delete.key());
-                    case WriteSet.DeleteRange keys -> otherWrites.deleteRange(keys.family(), keys.start(), keys.end());
+        var rows = new WriteSet();
+        var cells = new WriteSet();
+        return new BulkWriter() {
+            @Override
+            public void addRow(byte[] key, byte[] record) {
+                rows.put(Family.ROWS, key, record);
+            }
+
+            @Override
+            public void addLargeCell(byte[] key, ByteReader value, byte @Nullable [] digest) {
+                cells.put(Family.LARGE_CELLS, key, value.readRaw(value.getRemaining()));
+            }
+
+            @Override
+            public void commitWrites(WriteSet writes) {
+                if (!rows.isEmpty()) {
+                    byte[] end = KeyRange.getSuccessor(rows.copyKey(rows.getOperationCount() - 1));
+                    target.commitRows(new KeyRange(rows.copyKey(0), end), () -> SimulatedTier.this.commitWrites(rows));
+                }
+                cells.addAll(writes);
+                if (!cells.isEmpty()) {
+                    target.writePlanned(_ -> cells);
                 }
             }
-            if (!rows.isEmpty()) {
-                byte[] end = KeyRange.getSuccessor(rows.copyKey(rows.getOperationCount() - 1));
-                target.commitRows(new KeyRange(rows.copyKey(0), end), () -> commitWrites(rows));
-            }
-            if (!otherWrites.isEmpty()) {
-                target.writePlanned(_ -> otherWrites);
-            }
-        });
+        };
     }
 
     /** Changes the records without a checkpoint, as the installation of files does. */

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
@@ -403,11 +404,17 @@ class ResidentModelTest {
                 return;
             }
             tier.setCheckpointListener(() -> {});
+            if (random.nextBoolean()) {
+                store.flush();
+                IntStream.range(0, 8).forEach(_ -> startLoad());
+            }
             var writes = new WriteSet();
             if (random.nextBoolean()) {
                 TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
                 random.ints(1 + random.nextInt(5)).forEach(_ -> keys.add(drawKey()));
-                try (BulkWriter writer = store.openBulkWriter(store.getNextFlushNumber())) {
+                // Without unflushed writes, no checkpoint separates the commit from earlier loads.
+                long flushNumber = store.getNextFlushNumber() - (store.getPendingDiskBytes() == 0 ? 1 : 0);
+                try (BulkWriter writer = store.openBulkWriter(flushNumber)) {
                     for (byte[] key : keys) {
                         byte[] value = drawValue();
                         writer.addRow(key, value);
