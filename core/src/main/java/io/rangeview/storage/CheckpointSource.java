@@ -30,6 +30,12 @@ public interface CheckpointSource {
     /** Estimates the total length of the keys and values. */
     long estimateByteCount();
 
+    /**
+     * Declares that every later snapshot of the tier includes these changes, and that the tier reads no more of them. A tier calls it before
+     * a slow sync, so that the memory layer need not keep the versions that are overwritten meanwhile.
+     */
+    default void markReadable() {}
+
     /** Returns the deleted key ranges, ascending and disjoint. */
     List<KeyRange> listRangeDeletions(Family family);
 

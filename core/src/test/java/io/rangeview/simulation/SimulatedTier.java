@@ -77,6 +77,10 @@ public final class SimulatedTier implements DiskTier {
                     new Commit(lastCommit.records().applyWrites(writes), lastCommit.version() + 1, source.getEpoch());
         }
         checkpointListener.run();
+        if (source.getFlushNumber() % 2 == 0) {
+            source.markReadable();
+            checkpointListener.run();
+        }
     }
 
     @Override

@@ -206,16 +206,11 @@ final class Checkpointer {
         try {
             memory.epochs().waitForWrites(pin.epoch());
             waitForSpace(pin.period().dirtyBytes().get());
-            tier.writeCheckpoint(new DirtyRecords(memory, pin, memory.getState()));
+            var records = new DirtyRecords(memory, pin, memory.getState(), () -> releaseRecords(pin));
+            tier.writeCheckpoint(records);
             // A bulk write that has waited for this flush must find its records evictable.
-            memory.epochs().completeCheckpoint(pin);
+            records.markReadable();
             durableFlushNumber = pin.period().flushNumber();
-            // Large values leave the heap before the next period can start.
-            ThreadPriority.runInForeground(() -> memory.changeLeaves(() -> {
-                evictor.releaseAttachments();
-                evictor.sweepWrittenRecords();
-                memory.epochs().removeEvictableRangeDeletions();
-            }));
         } catch (RuntimeException exception) {
             checkpointFailure = exception;
         } catch (Error error) {
@@ -227,6 +222,18 @@ final class Checkpointer {
                 checkpointedBytes += pin.period().dirtyBytes().get();
                 runningCheckpoint = null;
             }
+        }
+    }
+
+    /** Makes the records of a checkpoint evictable, once. Large values leave the heap before the next period can start. */
+    private void releaseRecords(Pin pin) {
+        if (memory.getState().tier().evictableEpoch() < pin.epoch()) {
+            memory.epochs().completeCheckpoint(pin);
+            ThreadPriority.runInForeground(() -> memory.changeLeaves(() -> {
+                evictor.releaseAttachments();
+                evictor.sweepWrittenRecords();
+                memory.epochs().removeEvictableRangeDeletions();
+            }));
         }
     }
 
@@ -248,7 +255,13 @@ final class Checkpointer {
     }
 
     /** {@code state} is from after the end of all writes that {@code pin} sees. */
-    private record DirtyRecords(ResidentMemory memory, Pin pin, StoreState state) implements CheckpointSource {
+    private record DirtyRecords(ResidentMemory memory, Pin pin, StoreState state, Runnable release)
+            implements CheckpointSource {
+        @Override
+        public void markReadable() {
+            release.run();
+        }
+
         @Override
         public long getFlushNumber() {
             return pin.period().flushNumber();

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 final class Epochs {
     /** Further writers wait for a free slot. */
-    static final int SLOT_COUNT = 64;
+    private static final int SLOT_COUNT = 64;
 
     /** Two cache lines, in longs. */
     private static final int SLOT_STRIDE = 16;

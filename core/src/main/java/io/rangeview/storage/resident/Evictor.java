@@ -13,8 +13,8 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Frees memory. Thread-safe.
  *
- * <p>While the pool is under pressure, a full leaf compresses and evicts its own unused rows, so that leaves stay nearly full. It is split
- * only if it has none. The pages for that come from a CLOCK hand, which visits the leaves in key order, lowers their use counts, evicts the
+ * <p>While the pool is under pressure, a full leaf compresses and evicts its own cold rows, so that leaves stay nearly full. It is split
+ * only if it has none, or has replaced them all. The pages for that come from a CLOCK hand, which visits the leaves in key order, lowers their use counts, evicts the
  * unused records, and packs the rest to the left.
  */
 final class Evictor {
@@ -174,30 +174,43 @@ final class Evictor {
         boolean evictsInLeaf = tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure();
         int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (evictsInLeaf ? 64 : 8);
         if (evictsInLeaf) {
-            int writtenIndex = leaf.findKey(key);
-            for (int index = 0; index < leaf.getRecordCount() && leaf.getUsedBytes() > maxUsedBytes; index++) {
-                if (index != writtenIndex && Tags.getUseCount(leaf.getTag(index)) <= MAX_COLD_USE_COUNT) {
-                    tryCompressRecord(tree, leaf, index, state);
-                }
-            }
-            for (int index = leaf.getRecordCount() - 1; index >= 0 && leaf.getUsedBytes() > maxUsedBytes; index--) {
-                if (index != writtenIndex && Tags.getUseCount(leaf.getTag(index)) == 0) {
-                    evictUnusedRecord(tree, leaf, index, state);
-                }
-            }
+            shrinkLeaf(tree, leaf, key, maxUsedBytes, state);
         }
         if (leaf.getUsedBytes() <= maxUsedBytes || leaf.getRecordCount() < 2) {
             tree.compactLeaf(leaf);
         } else {
+            leaf.replacedRowCount = 0;
             tree.splitLeaf(leaf, key);
         }
     }
 
-    private void evictUnusedRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
-        boolean isRow = tree.getFamily() == Family.ROWS && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION);
-        if (tryEvictRecord(tree, leaf, index, state) && isRow) {
-            evictionCount.increment();
+    /** Compresses and then evicts cold rows other than {@code key}, until the leaf has {@code maxUsedBytes}. */
+    private void shrinkLeaf(LeafTree tree, Leaf leaf, ByteSlice key, int maxUsedBytes, StoreState state) {
+        int keptIndex = leaf.findKey(key);
+        for (int index = 0; index < leaf.getRecordCount() && leaf.getUsedBytes() > maxUsedBytes; index++) {
+            if (index != keptIndex && Tags.getUseCount(leaf.getTag(index)) <= MAX_COLD_USE_COUNT) {
+                tryCompressRecord(tree, leaf, index, state);
+            }
         }
+        // A leaf that has replaced all its rows since the hand's visit has too many keys for one page.
+        int maxUseCount = leaf.replacedRowCount < leaf.getRecordCount() ? MAX_COLD_USE_COUNT : 0;
+        for (int useCount = 0; useCount <= maxUseCount; useCount++) {
+            keptIndex = leaf.findKey(key);
+            for (int index = leaf.getRecordCount() - 1; index >= 0 && leaf.getUsedBytes() > maxUsedBytes; index--) {
+                if (index != keptIndex
+                        && Tags.getUseCount(leaf.getTag(index)) == useCount
+                        && evictUnusedRecord(tree, leaf, index, state)) {
+                    leaf.replacedRowCount++;
+                }
+            }
+        }
+    }
+
+    private boolean evictUnusedRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+        boolean isRow = tree.getFamily() == Family.ROWS && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION);
+        boolean isEvicted = tryEvictRecord(tree, leaf, index, state);
+        evictionCount.add(isEvicted && isRow ? 1 : 0);
+        return isEvicted;
     }
 
     /** Evicts the records other than {@code keptIndex} that would save no read. */
@@ -271,6 +284,7 @@ final class Evictor {
         Leaf leaf = tree.latchLeaf(new ByteSlice(handKey));
         StoreState state = memory.getState();
         leaf.foldUseMask();
+        leaf.replacedRowCount = 0;
         for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
             long tag = leaf.getTag(index);
             int useCount = Tags.getUseCount(tag);

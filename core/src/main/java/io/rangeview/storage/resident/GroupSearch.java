@@ -2,7 +2,6 @@ package io.rangeview.storage.resident;
 
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.resident.LeafDirectory.Node;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,31 +11,31 @@ import org.jspecify.annotations.Nullable;
 final class GroupSearch {
     static final int MAX_KEY_COUNT = 32;
 
-    private final ByteSlice[] keys = new ByteSlice[MAX_KEY_COUNT];
-    private final long[] directoryStamps = new long[MAX_KEY_COUNT];
+    private final ByteSlice[] keys;
+    private final long[] directoryStamps;
 
-    /** A node, a leaf, or null if the search has met a change. */
-    private final @Nullable Object[] positions = new Object[MAX_KEY_COUNT];
+    /** A lowest node, then a leaf, or null if the search has met a change. */
+    private final @Nullable Object[] positions;
 
-    private final int[] candidates = new int[MAX_KEY_COUNT];
+    private final int[] candidates;
     private int keyCount;
 
-    GroupSearch() {
-        Arrays.setAll(keys, _ -> new ByteSlice(Attachment.NO_BYTES));
+    GroupSearch(int capacity) {
+        keys = new ByteSlice[capacity];
+        directoryStamps = new long[capacity];
+        positions = new Object[capacity];
+        candidates = new int[capacity];
     }
 
-    /** Adds a key, and returns the slice that the caller must make refer to it. */
-    ByteSlice addKey(LeafTree tree) {
+    /** The upper nodes are probably in the processor's cache, so it searches those at once. */
+    void addKey(LeafTree tree, ByteSlice key) {
+        keys[keyCount] = key;
         directoryStamps[keyCount] = tree.getDirectory().tryStartRead();
-        positions[keyCount] = tree.getDirectory().getRoot();
-        return keys[keyCount++];
+        positions[keyCount++] = tree.getDirectory().findLowestNode(key, true);
     }
 
     void findLeaves() {
-        boolean hasNodes = true;
-        while (hasNodes) {
-            hasNodes = descendOneLevel();
-        }
+        searchLowestNodes();
         long sum = 0;
         for (int index = 0; index < keyCount; index++) {
             if (positions[index] instanceof Leaf leaf && leaf.tryStartRead() == LeafLatch.NO_STAMP) {
@@ -67,16 +66,11 @@ final class GroupSearch {
                 : tree.latchLeaf(keys[index]);
     }
 
-    /** Lets go of the keys' arrays. */
     void clearKeys() {
-        for (int index = 0; index < keyCount; index++) {
-            keys[index].setBytes(Attachment.NO_BYTES, 0, 0);
-        }
         keyCount = 0;
     }
 
-    /** Returns whether any position is still a node. */
-    private boolean descendOneLevel() {
+    private void searchLowestNodes() {
         long sum = 0;
         for (int index = 0; index < keyCount; index++) {
             sum += positions[index] instanceof Node node ? node.prefetchEntries() : 0;
@@ -92,11 +86,6 @@ final class GroupSearch {
                 positions[index] = node.getChild(node.selectChild(candidates[index], keys[index], true));
             }
         }
-        boolean hasNodes = false;
-        for (int index = 0; index < keyCount; index++) {
-            hasNodes |= positions[index] instanceof Node;
-        }
         Prefetch.keepLoads(sum);
-        return hasNodes;
     }
 }

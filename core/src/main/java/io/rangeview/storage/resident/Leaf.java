@@ -38,6 +38,7 @@ final class Leaf extends LeafLatch {
     /** A record that shrinks keeps up to this many bytes, to grow in place again. */
     private static final int MAX_SPARE_BYTES = 48;
 
+    private static final int MAX_PREFETCHED_SLOTS = 40;
     private static final int MAX_PREFETCHED_BYTES = 512;
     private static final int TYPICAL_KEY_END = 40;
 
@@ -63,6 +64,7 @@ final class Leaf extends LeafLatch {
 
     boolean isQueuedForCleanup;
     short lastInsertIndex;
+    int replacedRowCount;
 
     /** Gives the leaf a new, empty page and new bounds. The caller must have freed or {@linkplain #detachPage detached} the old page. */
     void resetPage(PagePool pool, byte[] newLowKey, byte @Nullable [] newHighKey) {
@@ -186,8 +188,17 @@ final class Leaf extends LeafLatch {
                 startIndex, startIndex + (startIndex < count && getHead(startIndex) == head ? 1 : 0));
     }
 
+    /** Of many slots it loads only those that the first steps of a search read, because each line costs memory bandwidth. */
     long prefetchSlots() {
-        return prefetchBytes(0, recordCount * SLOT_BYTES);
+        int count = recordCount;
+        if (count <= MAX_PREFETCHED_SLOTS) {
+            return prefetchBytes(0, count * SLOT_BYTES);
+        }
+        long sum = 0;
+        for (int pivot = 1; pivot <= Prefetch.PIVOT_COUNT; pivot++) {
+            sum += getHead(Prefetch.getPivotIndex(0, count, pivot));
+        }
+        return sum;
     }
 
     /** A single candidate is probably the record that the caller copies or overwrites, so all of it is loaded. */

@@ -13,7 +13,7 @@ final class LeafDirectory extends LeafLatch {
     private static final int NODE_CAPACITY = 64;
     private static final int HEADS_PER_CACHE_LINE = Prefetch.CACHE_LINE_BYTES / Long.BYTES;
 
-    private Node root = new Node();
+    private Node root = new Node(0);
 
     /** Its first key is the lowest one of its subtree. A head is the 63 bits of a key after the prefix that all of its keys share. */
     static final class Node {
@@ -23,12 +23,16 @@ final class LeafDirectory extends LeafLatch {
         byte[] prefix = Attachment.NO_BYTES;
         int childCount;
 
+        /** It is 0 if the children are leaves. */
+        final int height;
+
+        Node(int height) {
+            this.height = height;
+        }
+
         /** Returns the last index whose key is below {@code key}, or equal if {@code isInclusive}. It returns 0 if there is none. */
         int findChild(ByteSlice key, boolean isInclusive) {
-            Prefetch.keepLoads(prefetchEntries());
-            int candidates = findCandidates(key);
-            Prefetch.keepLoads(prefetchCandidates(candidates));
-            return selectChild(candidates, key, isInclusive);
+            return selectChild(findCandidates(key), key, isInclusive);
         }
 
         @Nullable
@@ -56,8 +60,7 @@ final class LeafDirectory extends LeafLatch {
             byte[] array = key.getArray();
             int offset = key.getOffset();
             int comparedLength = Math.min(sharedPrefix.length, key.getLength());
-            int prefixOrder = Arrays.compareUnsigned(
-                    sharedPrefix, 0, sharedPrefix.length, array, offset, offset + comparedLength);
+            int prefixOrder = comparePrefix(sharedPrefix, array, offset, comparedLength);
             if (prefixOrder != 0) {
                 int index = prefixOrder < 0 ? count : 1;
                 return Prefetch.packCandidates(index, index);
@@ -123,7 +126,7 @@ final class LeafDirectory extends LeafLatch {
 
         /** Moves the upper half of the children to a new node. */
         Node splitNode() {
-            var right = new Node();
+            var right = new Node(height);
             int leftCount = childCount / 2;
             right.childCount = childCount - leftCount;
             right.prefix = prefix;
@@ -176,21 +179,30 @@ final class LeafDirectory extends LeafLatch {
     /** Returns the last leaf whose low key is below {@code key}, or equal if {@code isInclusive}. It may return null during a change. */
     @Nullable
     Leaf findLeaf(ByteSlice key, boolean isInclusive) {
-        Object child = root;
-        while (child instanceof Node node) {
-            child = node.children[node.findChild(key, isInclusive)];
+        Node node = findLowestNode(key, isInclusive);
+        if (node == null) {
+            return null;
         }
-        return (Leaf) child;
+        Prefetch.keepLoads(node.prefetchEntries());
+        int candidates = node.findCandidates(key);
+        Prefetch.keepLoads(node.prefetchCandidates(candidates));
+        return (Leaf) node.children[node.selectChild(candidates, key, isInclusive)];
     }
 
-    Node getRoot() {
-        return root;
+    /** Returns the parent of the leaf that {@link #findLeaf} would, without reading it. */
+    @Nullable
+    Node findLowestNode(ByteSlice key, boolean isInclusive) {
+        Node node = root;
+        for (int height = node.height; height > 0 && node != null; height--) {
+            node = (Node) node.children[node.findChild(key, isInclusive)];
+        }
+        return node;
     }
 
     void addLeaf(Leaf leaf) {
         Node right = addLeaf(root, leaf, new ByteSlice(leaf.getLowKey()));
         if (right != null) {
-            var newRoot = new Node();
+            var newRoot = new Node(root.height + 1);
             newRoot.insertChild(0, root.keys[0], root);
             newRoot.insertChild(1, right.keys[0], right);
             root = newRoot;
@@ -228,6 +240,19 @@ final class LeafDirectory extends LeafLatch {
             }
         }
         node.removeChild(index);
+    }
+
+    /** Most prefixes are too short to repay the call of a vectorized comparison. */
+    private static int comparePrefix(byte[] prefix, byte[] array, int offset, int length) {
+        if (length > Long.BYTES) {
+            return Arrays.compareUnsigned(prefix, 0, prefix.length, array, offset, offset + length);
+        }
+        for (int position = 0; position < length; position++) {
+            if (prefix[position] != array[offset + position]) {
+                return Byte.compareUnsigned(prefix[position], array[offset + position]);
+            }
+        }
+        return prefix.length - length;
     }
 
     private static long computeHead(byte[] array, int offset, int length) {

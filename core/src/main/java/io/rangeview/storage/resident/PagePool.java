@@ -22,6 +22,9 @@ final class PagePool implements AutoCloseable {
     /** The pool is under pressure when less than this fraction of its capacity is free. */
     private static final int PRESSURE_DIVISOR = 32;
 
+    /** The pressure ends when this fraction is free. */
+    private static final int RELIEF_DIVISOR = 4;
+
     private final int pageBytes;
 
     /** With a power of two, the slots of all pages would compete for the same few sets of the processor's caches. */
@@ -38,6 +41,7 @@ final class PagePool implements AutoCloseable {
     private volatile MemorySegment[] chunks = {};
     private volatile int usedPageCount;
     private volatile int capacityPageCount;
+    private volatile boolean isUnderPressure;
     private int touchedPageCount;
     private int shrinkLimit = Integer.MAX_VALUE;
     private boolean isClosed;
@@ -54,6 +58,9 @@ final class PagePool implements AutoCloseable {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
     synchronized int allocatePage() {
         usedPageCount++;
+        if (!isUnderPressure && exceedsFill(PRESSURE_DIVISOR)) {
+            isUnderPressure = true;
+        }
         if (!freePages.isEmpty()) {
             return freePages.popInt();
         }
@@ -69,6 +76,9 @@ final class PagePool implements AutoCloseable {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
     synchronized void freePage(int pageIndex) {
         usedPageCount--;
+        if (isUnderPressure && !exceedsFill(RELIEF_DIVISOR)) {
+            isUnderPressure = false;
+        }
         (pageIndex < shrinkLimit ? freePages : freeHighPages).pushInt(pageIndex);
     }
 
@@ -98,12 +108,14 @@ final class PagePool implements AutoCloseable {
         return (long) capacityPageCount * pageBytes;
     }
 
-    void setCapacityBytes(long capacityBytes) {
+    synchronized void setCapacityBytes(long capacityBytes) {
         capacityPageCount = Math.toIntExact(capacityBytes / pageBytes);
+        isUnderPressure = exceedsFill(PRESSURE_DIVISOR);
     }
 
+    /** It stays true while a checkpoint frees pages that the next writes need again. Leaves that took those would be half empty. */
     boolean isUnderPressure() {
-        return exceedsFill(PRESSURE_DIVISOR);
+        return isUnderPressure;
     }
 
     /** Returns whether background eviction should work. It stops while the pool is still under pressure. */

@@ -7,7 +7,10 @@ import io.rangeview.storage.resident.LeafTree.CachePolicy;
 import io.rangeview.storage.resident.StoreState.RangeDeletion;
 import org.jspecify.annotations.Nullable;
 
-/** Puts the versions of batches into leaves. One thread uses it at a time, while it has a slot of {@link Epochs}. */
+/**
+ * Puts the versions of one batch into leaves, while its thread has announced the epoch. It is not reused, because the garbage collector's
+ * barrier makes each store of a reference into an old object slow.
+ */
 final class RecordWriter {
     private static final long RECORD_OVERHEAD_BYTES = Leaf.SLOT_BYTES + RecordFormat.HEADER_BYTES;
 
@@ -17,61 +20,67 @@ final class RecordWriter {
     private final ResidentMemory memory;
     private final Evictor evictor;
     private final long rangeDeletionBytes;
-    private final GroupSearch search = new GroupSearch();
-    private final ByteSlice value = new ByteSlice();
+    private final GroupSearch search;
+    private final ByteSlice value = new ByteSlice(Attachment.NO_BYTES);
+    private final WriteSet writes;
+    private final long epoch;
     private long dirtyBytes;
 
-    RecordWriter(ResidentMemory memory, Evictor evictor, long checkpointBytes) {
+    RecordWriter(ResidentMemory memory, Evictor evictor, long checkpointBytes, WriteSet writes, long epoch) {
+        this.search = new GroupSearch(Math.min(writes.getOperationCount(), GroupSearch.MAX_KEY_COUNT));
+        this.writes = writes;
+        this.epoch = epoch;
         this.memory = memory;
         this.evictor = evictor;
         this.rangeDeletionBytes = checkpointBytes / MAX_RANGE_DELETION_COUNT;
     }
 
-    /** Applies {@code writes} at the announced {@code epoch}, and returns the bytes that they add to its flush period. */
-    long writeBatch(WriteSet writes, long epoch) {
-        dirtyBytes = 0;
+    /** Applies the writes, and returns the bytes that they add to their flush period. */
+    long writeBatch() {
         int operationCount = writes.getOperationCount();
         for (int firstIndex = 0; firstIndex < operationCount; firstIndex += GroupSearch.MAX_KEY_COUNT) {
             int endIndex = Math.min(operationCount, firstIndex + GroupSearch.MAX_KEY_COUNT);
             for (int index = firstIndex; index < endIndex; index++) {
-                writes.getKey(index, search.addKey(memory.getTree(writes.getFamily(index))));
+                search.addKey(
+                        memory.getTree(writes.getFamily(index)),
+                        writes.getKey(index, new ByteSlice(Attachment.NO_BYTES)));
             }
             search.findLeaves();
             for (int index = firstIndex; index < endIndex; index++) {
-                writeOperation(writes, index, index - firstIndex, epoch);
+                writeOperation(index, index - firstIndex);
             }
             search.clearKeys();
         }
-        value.setBytes(Attachment.NO_BYTES, 0, 0);
         return dirtyBytes;
     }
 
-    private void writeOperation(WriteSet writes, int index, int searchIndex, long epoch) {
+    private void writeOperation(int index, int searchIndex) {
         LeafTree tree = memory.getTree(writes.getFamily(index));
         WriteSet.Kind kind = writes.getKind(index);
         if (kind == WriteSet.Kind.DELETE_RANGE) {
-            deleteRange(tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)), epoch);
+            deleteRange(tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)));
             return;
         }
         writes.getValue(index, value);
         boolean isExternal = tree.isExternal(search.getKey(searchIndex).getLength(), value.getLength());
-        putVersion(
-                tree, searchIndex, isExternal ? writes.shareValue(index) : null, epoch, kind == WriteSet.Kind.DELETE);
+        putVersion(tree, searchIndex, isExternal ? writes.shareValue(index) : null, kind == WriteSet.Kind.DELETE);
     }
 
-    private void putVersion(
-            LeafTree tree, int searchIndex, byte @Nullable [] externalValue, long epoch, boolean isDeletion) {
+    private void putVersion(LeafTree tree, int searchIndex, byte @Nullable [] externalValue, boolean isDeletion) {
         ByteSlice key = search.getKey(searchIndex);
         long header = externalValue == null ? RecordFormat.createHeader(key, value) : 0;
         int recordBytes = externalValue == null ? RecordFormat.getSize(header) : 0;
         Leaf leaf = search.latchLeaf(tree, searchIndex);
         int index = leaf.findPrefetchedKey(key);
+        int usesPerWrite = tree.getPolicy() == CachePolicy.BY_KEY ? 1 : 0;
+        if (index >= 0 && usesPerWrite > 0) {
+            leaf.clearRecordedUse(index);
+        }
         while (!evictor.makeRoom(tree, leaf, index, key, recordBytes)) {
             leaf = tree.latchLeaf(key);
             index = leaf.findKey(key);
         }
         StoreState state = memory.getState();
-        int usesPerWrite = tree.getPolicy() == CachePolicy.BY_KEY ? 1 : 0;
         long byteCount = RECORD_OVERHEAD_BYTES + key.getLength() + value.getLength();
         long versionEpoch = epoch;
         int flags;
@@ -99,9 +108,6 @@ final class RecordWriter {
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
             flags = (int) tag & Tags.GAP;
             useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + usesPerWrite);
-            if (usesPerWrite > 0) {
-                leaf.clearRecordedUse(index);
-            }
             spareBytes = LeafTree.SPARE_BYTES;
             oldVersions = collectOldVersions(leaf, index, versionEpoch, state);
             if (isInPeriod && (oldVersions == null || oldVersions.endEpoch() != versionEpoch)) {
@@ -129,29 +135,29 @@ final class RecordWriter {
         Attachment attachment = leaf.getAttachment(index);
         OldVersion versions = attachment == null ? null : OldVersion.pruneVersions(attachment.oldVersions(), state);
         long tag = leaf.getTag(index);
-        long epoch = Tags.getEpoch(tag);
+        long oldEpoch = Tags.getEpoch(tag);
         boolean isCached = Tags.hasFlag(tag, Tags.CACHED);
-        if (Tags.hasFlag(tag, Tags.BOUNDARY) || !state.shouldKeepVersion(epoch, endEpoch, isCached)) {
+        if (Tags.hasFlag(tag, Tags.BOUNDARY) || !state.shouldKeepVersion(oldEpoch, endEpoch, isCached)) {
             return versions;
         }
         if (Tags.hasFlag(tag, Tags.DELETION)) {
-            return new OldVersion(epoch, endEpoch, null, isCached, versions);
+            return new OldVersion(oldEpoch, endEpoch, null, isCached, versions);
         }
         if (attachment != null && attachment.key() != null) {
-            return new OldVersion(epoch, endEpoch, attachment.value(), isCached, versions);
+            return new OldVersion(oldEpoch, endEpoch, attachment.value(), isCached, versions);
         }
         var oldValue = new ByteSlice(Attachment.NO_BYTES);
         if (!leaf.tryCopyRecord(index, new ByteSlice(Attachment.NO_BYTES), oldValue)) {
-            if (!isCached && state.isVersionRequired(epoch, endEpoch)) {
+            if (!isCached && state.isVersionRequired(oldEpoch, endEpoch)) {
                 throw RecordFinder.createChecksumFailure(tag);
             }
             return versions;
         }
         memory.compressor().decompressValue(tag, oldValue);
-        return new OldVersion(epoch, endEpoch, oldValue.toByteArray(), isCached, versions);
+        return new OldVersion(oldEpoch, endEpoch, oldValue.toByteArray(), isCached, versions);
     }
 
-    private void deleteRange(LeafTree tree, KeyRange keys, long epoch) {
+    private void deleteRange(LeafTree tree, KeyRange keys) {
         // A put of an older epoch must not arrive in a leaf that this deletion has passed.
         memory.epochs().waitForWrites(epoch - 1);
         // From here on no load installs these keys, and readers do not take them from a tier that lacks the deletion.
@@ -166,7 +172,7 @@ final class RecordWriter {
             for (int index = endIndex - 1; index >= startIndex; index--) {
                 if (!Evictor.tryEvictRecord(tree, leaf, index, state)
                         && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION)) {
-                    deleteRecord(tree, leaf, index, epoch, state);
+                    deleteRecord(tree, leaf, index, state);
                     Evictor.tryEvictRecord(tree, leaf, index, state);
                 }
             }
@@ -174,7 +180,7 @@ final class RecordWriter {
     }
 
     /** Makes a record a deletion that its range deletion implies. That needs no room in the page. */
-    private void deleteRecord(LeafTree tree, Leaf leaf, int index, long epoch, StoreState state) {
+    private void deleteRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
         long tag = leaf.getTag(index);
         long versionEpoch = Math.max(epoch, Tags.getEpoch(tag));
         OldVersion oldVersions = collectOldVersions(leaf, index, versionEpoch, state);

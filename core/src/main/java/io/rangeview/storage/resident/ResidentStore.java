@@ -59,7 +59,6 @@ public final class ResidentStore implements MemoryLayer {
     private final CacheWarmer warmer;
     private final CapacityControl capacityControl;
     private final PinnedSnapshot.Retention retention;
-    private final @Nullable RecordWriter[] writersBySlot = new RecordWriter[Epochs.SLOT_COUNT];
     private final LongAdder writeCount = new LongAdder();
     private volatile boolean isRefreshDue = true;
     private long refreshedFlushNumber;
@@ -361,7 +360,8 @@ public final class ResidentStore implements MemoryLayer {
             WriteSet writes = planner.apply(state.period().flushNumber());
             byteCount = writes.getByteCount();
             try {
-                state.period().dirtyBytes().addAndGet(getWriter(slotIndex).writeBatch(writes, state.epoch()));
+                var writer = new RecordWriter(memory, evictor, options.checkpointBytes(), writes, state.epoch());
+                state.period().dirtyBytes().addAndGet(writer.writeBatch());
             } catch (RuntimeException | Error failure) {
                 throw memory.health().recordFailure(failure);
             }
@@ -373,16 +373,6 @@ public final class ResidentStore implements MemoryLayer {
             memory.changeLeaves(() -> evictor.evictAfterGrowth(byteCount));
         }
         return byteCount;
-    }
-
-    /** The caller has the slot. */
-    private RecordWriter getWriter(int slotIndex) {
-        RecordWriter writer = writersBySlot[slotIndex];
-        if (writer == null) {
-            writer = new RecordWriter(memory, evictor, options.checkpointBytes());
-            writersBySlot[slotIndex] = writer;
-        }
-        return writer;
     }
 
     /** A full cache must keep room for the writes of about one and a half flush periods, in pages that are two thirds full. */
@@ -413,6 +403,9 @@ public final class ResidentStore implements MemoryLayer {
                     .isEmpty()) {
                 checkpointer.flushWrites();
             }
+            // A checkpoint that is readable may have such a deletion too, and not be durable yet.
+            checkpointer.flushThrough(state.period().flushNumber()
+                    - (evictableEpoch == state.period().startEpoch() ? 1 : 2));
             isRefreshDue = true;
             while (tier.getBacklog() == Backlog.NEAR_STALL
                     && !options.environment().isSimulated()) {

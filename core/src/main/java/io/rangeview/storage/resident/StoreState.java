@@ -59,7 +59,7 @@ record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
     }
 
     /**
-     * @param evictableEpoch is the epoch of the last complete checkpoint
+     * @param evictableEpoch is the epoch of the last checkpoint that all new snapshots of the tier include
      * @param minLoadVersion is the tier's version after the commits of all bypasses that have ended
      */
     record TierState(

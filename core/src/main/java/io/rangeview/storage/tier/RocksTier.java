@@ -75,7 +75,7 @@ public final class RocksTier implements CommitTier {
 
     @Override
     public void writeCheckpoint(CheckpointSource source) {
-        writeCheckpoint(source, () -> {});
+        writeCheckpoint(source, source::markReadable);
     }
 
     /** Calls {@code onReadable} once all stores hold the records, before they are durable. It does not read {@code source} afterwards. */
