@@ -26,6 +26,8 @@ public final class CostScheduler {
     /** In cost per nanosecond. Writes that are delayed by something else, and complete no work, cannot stop reads. */
     private static final double MIN_READ_RATE = 1.0 / 8;
 
+    private static final double MIN_READ_RATE_IN_OVERLOAD = MIN_READ_RATE / 2;
+
     private static final double UNLIMITED = Double.POSITIVE_INFINITY;
     private static final double DECREASE_FACTOR = 0.7;
     private static final double INCREASE_FACTOR = 1.1;
@@ -141,9 +143,9 @@ public final class CostScheduler {
     }
 
     private double computeGuaranteedRate() {
-        return Math.max(
-                MIN_READ_RATE,
-                writeRate * (hasRecentRefusals() ? READ_COST_PER_WRITE_COST_IN_OVERLOAD : READ_COST_PER_WRITE_COST));
+        return hasRecentRefusals()
+                ? Math.max(MIN_READ_RATE_IN_OVERLOAD, writeRate * READ_COST_PER_WRITE_COST_IN_OVERLOAD)
+                : Math.max(MIN_READ_RATE, writeRate * READ_COST_PER_WRITE_COST);
     }
 
     /** Each kind gets half of the new credit, and what the other has no room for. */

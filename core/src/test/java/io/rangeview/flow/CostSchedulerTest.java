@@ -7,6 +7,8 @@ import io.rangeview.simulation.SimulatedClock;
 import io.rangeview.simulation.Simulator;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A model of a shard with four cores, on which admitted reads take their time before any write. */
 final class CostSchedulerTest {
@@ -63,6 +65,19 @@ final class CostSchedulerTest {
     @Test
     void scansTakeTheShareThatShortReadsLeave() {
         assertThat(measureShares(3, false, true).scans()).isBetween(0.13, 0.15);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 8", "true, 16"})
+    void readsKeepAPartOfACoreIfWritesCompleteAlmostNoWork(boolean areWritesRefused, long expectedWaitSeconds) {
+        for (int tick = 0; tick < 20; tick++) {
+            simulator.runFor(Duration.ofMillis(100));
+            scheduler.recordWrites(1, 0);
+            scheduler.handleTick(ServiceLimits.VIEW_LAG_NANOS, areWritesRefused);
+        }
+
+        long waitNanos = scheduler.estimateWaitNanos(ReadKind.SHORT, 1_000_000_000);
+        assertThat(Math.round(waitNanos / 1e9)).isEqualTo(expectedWaitSeconds);
     }
 
     @Test
