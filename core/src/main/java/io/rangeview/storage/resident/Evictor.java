@@ -35,6 +35,7 @@ final class Evictor {
     private final List<LeafTree> cachedTrees;
     private final ReentrantLock handLock = new ReentrantLock();
     private final LongAdder evictionCount = new LongAdder();
+    private volatile long lastEvictionFlushNumber = -1;
     private int handTreeIndex;
     private byte[] handKey = Attachment.NO_BYTES;
 
@@ -69,6 +70,11 @@ final class Evictor {
     /** Returns how many rows were evicted for lack of capacity. */
     long getEvictionCount() {
         return evictionCount.sum();
+    }
+
+    /** Returns whether a row was evicted for lack of capacity in this flush period or the previous one. */
+    boolean hasEvictedLately() {
+        return lastEvictionFlushNumber >= memory.getState().period().flushNumber() - 1;
     }
 
     /** Frees pages in proportion to {@code addedBytes}, if the pool is over its capacity. The caller holds no latch. */
@@ -170,9 +176,9 @@ final class Evictor {
         StoreState state = memory.getState();
         leaf.foldUseMask();
         dropGarbage(tree, leaf, leaf.findKey(key), state);
-        // A compaction must leave some room, or the next write repeats it. One after a miss costs little beside that.
+        // A compaction must leave some room, or the next write repeats it. Under pressure, memory matters more.
         boolean evictsInLeaf = tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure();
-        int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (evictsInLeaf ? 64 : 8);
+        int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (pool.isUnderPressure() ? 64 : 8);
         if (evictsInLeaf) {
             shrinkLeaf(tree, leaf, key, maxUsedBytes, state);
         }
@@ -209,7 +215,12 @@ final class Evictor {
     private boolean evictUnusedRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
         boolean isRow = tree.getFamily() == Family.ROWS && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION);
         boolean isEvicted = tryEvictRecord(tree, leaf, index, state);
-        evictionCount.add(isEvicted && isRow ? 1 : 0);
+        if (isEvicted && isRow) {
+            evictionCount.increment();
+            if (lastEvictionFlushNumber != state.period().flushNumber()) {
+                lastEvictionFlushNumber = state.period().flushNumber();
+            }
+        }
         return isEvicted;
     }
 
@@ -299,7 +310,7 @@ final class Evictor {
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
         tree.unlatchLeaf(leaf);
-        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 13 / 16;
+        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
         tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
         handKey = Objects.requireNonNullElse(highKey, Attachment.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % cachedTrees.size() : handTreeIndex;

@@ -35,6 +35,9 @@ final class MergingIterator implements ResidentIterator {
     /** A new seek of the tier costs about as much as stepping over this many of its records. */
     private static final int MAX_SKIPPED_RECORD_COUNT = 32;
 
+    /** A loop must not search a long run of deletions. */
+    private static final int MAX_LEAVES_PER_RESIDENT_RECORD = 32;
+
     private static final long MAX_RECORDED_BYTES = 512 << 10;
 
     private final SnapshotLayers layers;
@@ -73,6 +76,7 @@ final class MergingIterator implements ResidentIterator {
         }
         position = Position.NONE;
         resolvedCell = null;
+        int leafCount = 0;
         while (!hasEnded) {
             boolean isGapKnown = cursor.isGapKnown();
             if (!isGapKnown && readGap()) {
@@ -84,6 +88,10 @@ final class MergingIterator implements ResidentIterator {
             isTierInGap = false;
             if (hasEnded || !cursor.nextInBatch()) {
                 hasEnded = hasEnded || !cursor.nextBatch();
+                if (!hasEnded && mode == Mode.STOP && ++leafCount > MAX_LEAVES_PER_RESIDENT_RECORD) {
+                    remainingScan = cursor.getRemainingScan();
+                    hasEnded = true;
+                }
             } else if (!cursor.isDeletion()) {
                 position = Position.RESIDENT_RECORD;
                 recordCount++;

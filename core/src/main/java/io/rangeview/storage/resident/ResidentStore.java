@@ -74,7 +74,7 @@ public final class ResidentStore implements MemoryLayer {
         this.evictor = new Evictor(memory);
         this.checkpointer = new Checkpointer(memory, tier, evictor, options);
         this.loader =
-                new TierLoader(memory, tier, evictor, options.environment().nanoClock(), this::countCommittedBytes);
+                new TierLoader(memory, tier, evictor, options.environment().nanoClock());
         this.capacityControl = new CapacityControl(memory.pool(), options.maxCapacityBytes());
         this.warmer = new CacheWarmer(
                 memory.pool(), tier, loader, evictor, options.environment().loadExecutor());
@@ -373,12 +373,6 @@ public final class ResidentStore implements MemoryLayer {
             memory.changeLeaves(() -> evictor.evictAfterGrowth(byteCount));
         }
         return byteCount;
-    }
-
-    /** A full cache must keep room for the writes of about one and a half flush periods, in pages that are two thirds full. */
-    private long countCommittedBytes() {
-        return memory.pool().getUsedBytes()
-                + Math.max(0, options.checkpointBytes() * 3 / 2 - checkpointer.getUnflushedBytes()) * 3 / 2;
     }
 
     private final class BulkTarget implements BulkWriteTarget {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreHealth {
     private static final int SPIN_COUNT = 200;
-    private static final int YIELD_COUNT = 20;
-    private static final long PARK_NANOS = 20_000;
+    private static final int YIELD_COUNT = 4;
+    private static final long MIN_PARK_NANOS = 20_000;
+    private static final int MAX_PARK_DOUBLINGS = 4;
 
     private volatile boolean isUsable = true;
     private volatile @Nullable Throwable cause;
@@ -51,7 +52,7 @@ final class StoreHealth {
         } else if (attempt < SPIN_COUNT + YIELD_COUNT) {
             Thread.yield();
         } else {
-            LockSupport.parkNanos(PARK_NANOS);
+            LockSupport.parkNanos(MIN_PARK_NANOS << Math.min(attempt - SPIN_COUNT - YIELD_COUNT, MAX_PARK_DOUBLINGS));
         }
     }
 

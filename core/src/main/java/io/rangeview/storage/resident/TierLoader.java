@@ -42,7 +42,7 @@ final class TierLoader {
     private final LoadInstaller installer;
     private final ScanAdmissionPolicy admissionPolicy;
     private final LongSupplier nanoClock;
-    private final LongSupplier committedBytes;
+    private final Evictor evictor;
     private final long initialCapacityBytes;
     private final LongAdder hitCount = new LongAdder();
     private final LongAdder missCount = new LongAdder();
@@ -50,20 +50,14 @@ final class TierLoader {
     /** Concurrent readers may lose an update. */
     private volatile double slowReadFraction;
 
-    /** {@code committedBytes} returns the pages in use, and those that the unflushed writes will soon need. */
-    TierLoader(
-            ResidentMemory memory,
-            DiskTier tier,
-            Evictor evictor,
-            LongSupplier nanoClock,
-            LongSupplier committedBytes) {
+    TierLoader(ResidentMemory memory, DiskTier tier, Evictor evictor, LongSupplier nanoClock) {
         this.memory = memory;
         this.tier = tier;
         this.installer = new LoadInstaller(memory, evictor);
         this.initialCapacityBytes = Math.max(1, memory.pool().getCapacityBytes());
         this.admissionPolicy = new ScanAdmissionPolicy(initialCapacityBytes);
         this.nanoClock = nanoClock;
-        this.committedBytes = committedBytes;
+        this.evictor = evictor;
     }
 
     /** See {@link io.rangeview.storage.ResidentAccess#findRecord}. {@code buffer} and {@code slice} are scratch space. */
@@ -184,8 +178,8 @@ final class TierLoader {
     /** Returns whether the scan's rows should be cached. */
     boolean recordScanMiss(ScanAdmissionPolicy.Miss miss) {
         missCount.increment();
-        long capacityChange = memory.pool().getCapacityBytes() - initialCapacityBytes;
-        return admissionPolicy.shouldAdmit(miss, committedBytes.getAsLong() - capacityChange);
+        // The used pages do not tell whether the cache is full: many hold unflushed writes, or are not packed yet.
+        return admissionPolicy.shouldAdmit(miss, evictor.hasEvictedLately() ? initialCapacityBytes : 0);
     }
 
     void installInterval(TierSnapshot snapshot, Recording recording, boolean isReversed) {

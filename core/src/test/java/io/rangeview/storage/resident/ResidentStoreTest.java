@@ -151,6 +151,29 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
+    void residentScanStopsInALongRunOfDeletions() {
+        store.loadFirstRows();
+        writeRows(0, 1);
+        writeRows(20_000, 20_001);
+        var deletions = new WriteSet();
+        IntStream.range(1, 20_000).forEach(id -> deletions.delete(Family.ROWS, encodeKey(id)));
+        var rows = new WriteSet();
+        IntStream.range(1, 20_000).forEach(id -> rows.put(Family.ROWS, encodeKey(id), new byte[1]));
+        store.write(rows);
+        store.flush();
+        store.write(deletions);
+
+        Scan rest = Objects.requireNonNull(findRemainingScan(new Scan(encodeKey(0), encodeKey(30_000), false, false)));
+
+        try (StoreSnapshot snapshot = store.openCachingSnapshot()) {
+            long readCount = tier.getReadCount();
+            assertThat(StoreModel.describeRecords(snapshot, Family.ROWS, new KeyRange(rest.start(), rest.end()), false))
+                    .hasSize(1);
+            assertThat(tier.getReadCount()).isEqualTo(readCount);
+        }
+    }
+
+    @Test
     void plainSnapshotReadsCheckpointedRowsFromTheTier() {
         writeRows(0, 10);
         store.flush();
