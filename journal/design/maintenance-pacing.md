@@ -59,3 +59,28 @@ were slow, and they stayed at the minimum rate.
 | No budget, and chunks of 1 MiB | 169 | 204 |
 
 A minimum rate that grows with the cores was not built: on 36 nodes, [receivers fell behind](maintenance-bursts.md) even at 64 MiB/s.
+
+## Idle time and noise
+
+On [60 machines](sixty-machines.md) a build ran on 0.06 of a node's cores while 3.2 were idle. Two rules explain that, although no metric showed either then. One probe above 20 ms halved
+the rate, and those machines had a write p99 of 148 to 191 ms without any job. And a lag of 200 ms in any of 1,024 view ranges paused every node.
+
+| Option | Objection |
+| --- | --- |
+| Follow the idle time alone | It sees neither the disk nor a saturated event loop |
+| Slow down only for a standing queue, as CoDel does | A job that delays a fifth of the writes by 100 ms leaves the median alone, and breaks the p99 |
+| A higher fixed threshold | It is too high for a quiet machine, and too low for the next noisy one |
+| The JDK's `getCpuLoad` for the idle time | It ignores the affinity mask |
+| **While CPUs are idle, compare with the probes of the node without maintenance** | A baseline had switched the first pacer off. This one is capped at 250 ms, and counts only beside idle time |
+
+The baseline is the 95th percentile of the periodic probes at times when maintenance has stayed under its minimum rate for 3 s. So a node that noise has driven down to that rate
+learns the noise and speeds up again, while delays that the job causes never enter it. The rate grows by 3% a probe without idle time, and by up to 30% with it.
+
+| `MaintenanceBudgetTest`, simulated time | MiB/s |
+| --- | --- |
+| A third of the probes take 40 to 120 ms, and 30% of the CPU time is idle | Over 1,000 |
+| The same without idle time, which is the old rule | Under 20 |
+| A disk that delays probes above 200 MiB/s, beside idle CPUs | 100 to 220 |
+
+Reading the idle time takes 0.15 ms of CPU time with 32 CPUs. The budget does that at most 12 times a second, and only while it has work.
+Compactions under `SCHED_IDLE` count as load, although a job would displace them.

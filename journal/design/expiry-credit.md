@@ -1,0 +1,31 @@
+# Expiry that keeps up with the inserts
+
+## Problem
+
+Three nodes took 19,000 inserts/s with a TTL of 10 s, and removed about 8,000 rows/s. Expiry ran one step of 512 rows at a time, at the minimum rate of the maintenance budget, and
+paused for the view lag. Readers scanned the growing backlog, which raised that lag, until half of the writes failed. No metric showed the backlog.
+
+## Options
+
+| Option | Objection |
+| --- | --- |
+| No pacing | Rows that fall due at once, as at a fixed deadline, would take the whole cluster |
+| A higher minimum rate | Any fixed rate is below some table's inserts, and one step at a time is limited by the round trip |
+| Refuse a table's inserts while its expiry lags | After a mass expiry, the table would refuse all writes until that is done |
+| Credit for every write | A mass expiry would more than double the cost of writes to other tables |
+| **Credit for each change of the expiry index by a client** | Chosen. Steps are proportional to the accepted writes, so admission limits both together |
+
+A leader proposes a step for each 512 rows of credit, without waiting for earlier steps, and subtracts what the step removed. So large rows, of which a step removes fewer, get more steps.
+Entries do not change, and neither does the feature version. A range without TTLs runs none of this.
+
+A write earns 1.125 rows, and up to 2.125 at a lag of a minute, because each row's tombstone needs a second step 10 days later. The first version began at 1.25 and reached its maximum at 10 s, which
+adds load after each short overload. The two were not told apart: on a busy machine they gave 0.74 and 0.75 below.
+
+Updates that add a later TTL to a row which already has an earlier one earn nothing, and stay on the budget.
+
+## Measurements
+
+`ExpiryRateTest` inserts 5,000 rows/s into one range with syncs of 150 ms. The lag stays under 3 s, and exceeds that without the credit.
+
+On three real nodes with one busy core each, at 60% of the insert peak, the lag was 0 to 4 s, and removals equalled the accepted inserts. But inserts and removals together saturated the cores, so a quarter of the inserts
+were refused: the nodes removed 0.75 of the offered rows, against 0.10 in the first test, which had four cores. Applying the steps took 10 to 11% of the CPU time, and applying the inserts 16 to 18%.
