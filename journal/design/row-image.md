@@ -28,14 +28,14 @@ It also caught a real defect of the rewrite: `offsets[readNumber()]` read the ar
 
 ## Changes
 
-`ApplyBenchmark` applies updates of a shipment with two views to 64 ranges, one entry at a time. The builds ran at the same time on one core of an overloaded machine, so **only the ratios count**. Each row includes those above it.
+`ApplyBenchmark` applies updates of a shipment with two views to 64 ranges, one entry at a time. The builds ran at the same time on one core of an overloaded machine, so **only the ratios count**. No step was measured alone on an idle machine. Each row includes those above it.
 
-| | ns for one replica, two runs | Bytes |
+| | ns for one replica, three runs | Bytes |
 | --- | --- | --- |
-| Release 0.5.0 | 8,208; 8,567 | 8,700 to 8,900 |
-| 1: `RowImage`, `ViewPlan`, `ApplyScratch`, with encoded deltas and the flat `WriteSet` | 7,703; 8,163 | 7,600 to 7,700 |
-| 2: `isTimely`, fewer objects, variable-length integers in one step | 6,876; 7,667 | 6,200 to 6,300 |
-| 3: faster decoding and stamps | 7,502 in the second | 6,300 |
+| Release 0.5.0 | 8,208; 8,567; 9,737 | 8,700 to 8,900 |
+| 1: `RowImage`, `ViewPlan`, `ApplyScratch`, with encoded deltas and the flat `WriteSet` | 7,703; 8,163; 8,807 | 7,600 to 8,000 |
+| 2: `isTimely`, fewer objects, variable-length integers in one step | 6,876; 7,667; 6,874 | 6,200 to 6,300 |
+| 3: faster decoding and stamps | not built; 7,502; 6,605 | 6,200 to 6,300 |
 
 1. A `RowImage` is a table of offsets, and only edited cells are objects. It is also a `List<Cell>`, so the rare paths keep their code. `ViewPlan` copies runs of cells into a reused buffer, from which the delta is encoded.
 2. A write above the highest timestamp of its partition's bucket, and of all evicted writes, skips three searches. An assertion runs them anyway in tests and in the simulation. A batch of one row builds no tree, and no stream runs over an empty list.
