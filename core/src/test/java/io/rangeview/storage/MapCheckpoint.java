@@ -18,6 +18,7 @@ public final class MapCheckpoint implements CheckpointSource {
     private final Map<Family, NavigableMap<byte[], Optional<byte[]>>> records = new EnumMap<>(Family.class);
     private final Map<Family, NavigableMap<byte[], byte[]>> deletionEndsByStart = new EnumMap<>(Family.class);
     private long byteCount;
+    private Runnable readableListener = () -> {};
 
     public MapCheckpoint(long flushNumber) {
         this.flushNumber = flushNumber;
@@ -37,6 +38,15 @@ public final class MapCheckpoint implements CheckpointSource {
             }
         }
         return this;
+    }
+
+    public void setReadableListener(Runnable listener) {
+        readableListener = listener;
+    }
+
+    @Override
+    public void markReadable() {
+        readableListener.run();
     }
 
     @Override

@@ -87,6 +87,11 @@ final class TabletChange {
             }
 
             @Override
+            public void markReadable() {
+                source.markReadable();
+            }
+
+            @Override
             public List<KeyRange> listRangeDeletions(Family family) {
                 return family == Family.ROWS ? List.of() : source.listRangeDeletions(family);
             }

@@ -1,7 +1,12 @@
 package io.rangeview.storage.tablet;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.DiskTierContract;
+import io.rangeview.storage.MapCheckpoint;
+import io.rangeview.storage.TierSnapshot;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.io.BlockReader;
 import io.rangeview.storage.io.DirectDirectory;
 import io.rangeview.storage.io.SimulatedBlockDirectory;
@@ -9,9 +14,12 @@ import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.storage.tier.RocksTiers;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The contract, with so little memory for runs that most rows are merged. */
@@ -57,6 +65,23 @@ class TabletTierTest {
             reader = BlockReader.openReader();
             var files = new DirectDirectory(directory.resolve("view"), reader);
             return new TabletTier(tiers.getViewTier(), files, OPTIONS, random.split(), tasks::add, _ -> {});
+        }
+
+        @Test
+        void releasesTheMemoryLayerOnceSnapshotsIncludeTheCheckpoint() {
+            WriteSet writes = createWrites(500);
+            var checkpoint = new MapCheckpoint(1).addWrites(writes);
+            List<TierSnapshot> snapshots = new ArrayList<>();
+            checkpoint.setReadableListener(() -> snapshots.add(tier.getSnapshot()));
+
+            tier.writeCheckpoint(checkpoint);
+
+            model.applyWrites(writes);
+            assertThat(snapshots).as("snapshots of markReadable").hasSize(1);
+            try (TierSnapshot snapshot = snapshots.getFirst()) {
+                assertThat(snapshot.getEpoch()).isEqualTo(checkpoint.getEpoch());
+                model.assertEqualRecords(snapshot);
+            }
         }
 
         @Override
