@@ -95,6 +95,8 @@ describes today's.
 - [A write buffer in front of RocksDB](design/write-buffer.md)
 - [Blob files](design/blob-files.md)
 - [Queued reads of blocks](design/block-reads.md)
+- [The disk tier below the memory layer](design/disk-tiers.md)
+- [Tablets: rows outside RocksDB](design/tablets.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Equal large cells share a record](design/shared-large-cells.md)
 - [Change log packs](design/change-log-packs.md)
