@@ -38,8 +38,9 @@ public final class ResidentNodeStores implements AutoCloseable {
     }
 
     /**
-     * Returns whether the environment has {@code RANGEVIEW_MEMORY_LAYER=resident}. That saves CPU time, and lets loops apply writes. It is
-     * off until it has passed independent fault tests on real processes. See journal/design/resident-store.md.
+     * Returns whether the environment has {@code RANGEVIEW_MEMORY_LAYER=resident}. That lets loops apply writes and read pages, and halves the
+     * cost of a cached page. It is off because a write to it costs twice as much, and because the heap still has the write buffers' share,
+     * so a node with full caches can exceed its {@code memory}. Turn it on only to measure or test it. See journal/design/resident-store.md.
      */
     public static boolean isEnabled() {
         return "resident".equals(System.getenv("RANGEVIEW_MEMORY_LAYER"));

@@ -5,7 +5,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.resident.LeafTree.CachePolicy;
 import io.rangeview.storage.resident.StoreState.Bypass;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
@@ -32,7 +31,6 @@ final class Evictor {
     private final ResidentMemory memory;
     private final PagePool pool;
     private final int pageBytes;
-    private final List<LeafTree> cachedTrees;
     private final ReentrantLock handLock = new ReentrantLock();
     private final LongAdder evictionCount = new LongAdder();
     private volatile long lastEvictionFlushNumber = -1;
@@ -46,9 +44,6 @@ final class Evictor {
         this.memory = memory;
         this.pool = memory.pool();
         this.pageBytes = pool.getPageBytes();
-        this.cachedTrees = memory.trees().stream()
-                .filter(tree -> tree.getPolicy() != CachePolicy.NONE)
-                .toList();
     }
 
     /**
@@ -291,7 +286,7 @@ final class Evictor {
     }
 
     private void visitNextLeaf() {
-        LeafTree tree = cachedTrees.get(handTreeIndex);
+        LeafTree tree = memory.trees().get(handTreeIndex);
         Leaf leaf = tree.latchLeaf(new ByteSlice(handKey));
         StoreState state = memory.getState();
         leaf.foldUseMask();
@@ -313,7 +308,7 @@ final class Evictor {
         int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
         tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
         handKey = Objects.requireNonNullElse(highKey, Attachment.NO_BYTES);
-        handTreeIndex = highKey == null ? (handTreeIndex + 1) % cachedTrees.size() : handTreeIndex;
+        handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }
 
     /** Compresses a clean row that is read by key, and returns whether it has shrunk. */

@@ -309,6 +309,21 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
+    void evictsChangeLogRecordsThatASnapshotKeptPastTheirCheckpoint() {
+        var writes = new WriteSet();
+        IntStream.range(0, 100).forEach(id -> writes.put(Family.CHANGE_LOG, encodeKey(id), createRow(id)));
+        store.write(writes);
+        try (StoreSnapshot _ = store.openSnapshot()) {
+            store.flush();
+        }
+
+        store.getMemory().pool().setCapacityBytes(0);
+        IntStream.range(0, 5).forEach(_ -> tickAfter(0));
+
+        assertThat(store.getCacheUsage().usedBytes()).isEqualTo(4L * ResidentOptions.DEFAULT_PAGE_BYTES);
+    }
+
+    @Test
     void closeFlushesAndFailsLaterCalls() {
         writeRows(0, 1);
         store.close();
