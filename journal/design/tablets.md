@@ -66,7 +66,7 @@ RocksDB also had the page cache, which direct reads do not use.
 
 ## Tests
 
-`TabletCrashTest` cuts the power before every file operation, with dropped, torn and reordered writes. It passed 40 seeds. Each of these inserted defects failed it:
+`TabletCrashTest` cuts the power before every file operation, with dropped, torn and reordered writes. It passed 120 seeds. Each of these inserted defects failed it:
 
 | Area | Defects |
 | --- | --- |
