@@ -1,5 +1,6 @@
 package io.rangeview.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -86,6 +87,21 @@ class FencedSurvivorTest {
         excludeNodes(3);
         group.restartNodes(2);
         crashAndReturn(1, 3);
+
+        assertThat(tryFencedRead(2)).isFalse();
+    }
+
+    /** The copy's checkpoint is at the end of its log, so only the missing verification distinguishes it from a current disk. */
+    @Test
+    void servesNothingFromAnOldDisk() {
+        excludeNodes(3);
+        group.runFor(2000);
+        DiskImage oldDisk = group.getReplica(2).copyDisk();
+        oldDisk.applied = requireNonNull(group.findSnapshot(oldDisk.getLastIndex()));
+        assertThat(group.tryCommit(1000)).isTrue();
+
+        crashAndReturn(1, 3);
+        group.restartWithDisk(2, oldDisk);
 
         assertThat(tryFencedRead(2)).isFalse();
     }
