@@ -56,7 +56,7 @@ The rule needs B's exclusion, which came 3 s after its stop. A node that gets SI
 | --- | --- | --- |
 | Nothing | 0 | |
 | The leader sends only synced entries | 14 | |
-| The survivor is verified | 1 | `servesNothingAfterItsOwnRestart` |
+| The survivor is verified | 1 | `servesNothingFromAnOldDisk` |
 | A bare majority | 4 | `servesNothingUnlessTheReturningVoterWasExcluded` |
 | Exclusion, rather than suspension | 0 | `servesNothingAfterOnlyASuspension` |
 | The survivor is counted | 0 | `excludedVoterServesNothing` |
@@ -69,8 +69,18 @@ The rule needs B's exclusion, which came 3 s after its stop. A node that gets SI
 
 The cluster simulation's `fenced_survivors` passed 60 seeds with all workloads, in which 74 of 154 failures ended with a survivor serving.
 
+On real processes under checked load, one run each, without a violation:
+
+| Case | Result |
+| --- | --- |
+| Nine nodes; one dies while a rack is stopped, and the rack returns | 1 of 2,828 view reads and 1 of 2,827 base reads failed. 32% of the writes did, until `confirm-disks` |
+| SIGTERM | The exit took 0.6 to 1.1 s; 3.0 s just after a death, and 5.1 s for a rack on four saturated cores |
+
+The cost of the two syncs in turn was not measured.
+
 ## What still waits
 
 - Writes, and views while B is down.
+- Reads of [values that have expired](../bugs/write-order/fenced-read-hides-renewed-lease.md) since the failure.
 - A *crash* of B within about 4 s of A's death, a restart of C, and a power loss of all nodes.
 - Five voters, if the dead leader's last entry reached only a witness, and not both stopped voters return.

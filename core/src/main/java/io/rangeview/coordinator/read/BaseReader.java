@@ -56,9 +56,14 @@ public record BaseReader(
      * @param startIndex the applied index at its arrival
      * @param isLocked whether keys that only a later request reads may have an intent that has not ended
      * @param nextExpirySeconds no row of the range expires earlier
+     * @param isFenced whether a fenced survivor has confirmed it, so that a restart would meet the same expiry
      */
     private record ReadStart(
-            long startIndex, ExpiryWindow window, Predicate<KeyRange> isLocked, long nextExpirySeconds) {}
+            long startIndex,
+            ExpiryWindow window,
+            Predicate<KeyRange> isLocked,
+            long nextExpirySeconds,
+            boolean isFenced) {}
 
     /** What all reads of one snapshot share. Its values expire at the time of the first. */
     private record SnapshotState(
@@ -86,12 +91,16 @@ public record BaseReader(
         }
         long startIndex = replica.getAppliedIndex();
         ExpiryWindow window = ExpiryWindow.create(runtime.clusterClock(), request);
+        boolean isFenced = replica.getRaftGroup().isFencedSurvivor();
+        long appliedSeconds = replica.getAppliedSeconds();
         Consumer<Predicate<KeyRange>> reader = isLocked -> {
+            ExpiryWindow confirmedWindow = window.includeEarlierReads(runtime.clusterClock());
             ReadStart start = new ReadStart(
                     startIndex,
-                    window.includeEarlierReads(runtime.clusterClock()),
+                    isFenced ? confirmedWindow.limitToAppliedEntries(appliedSeconds) : confirmedWindow,
                     isLocked,
-                    replica.getPendingWork().nextExpirySeconds());
+                    replica.getPendingWork().nextExpirySeconds(),
+                    isFenced);
             submitRead(replica, request, start, deadlineNanos, callback);
         };
         replica.confirmRead(request.keys(), refusal -> {
@@ -193,13 +202,19 @@ public record BaseReader(
                 replica.reportDrift(outcome.driftCause());
             }
             ReadOutcome rows = outcome.value();
-            if (rows != null && rows.result() == null) {
+            if (rows != null && rows.result() == null && start.isFenced()) {
+                callback.accept(createFencedExpiryRefusal());
+            } else if (rows != null && rows.result() == null) {
                 restartRead(() -> readBase(replica, request, deadlineNanos, callback));
             } else {
                 replica.confirmNoMissedUpdate(
                         isComplete -> callback.accept(finishRead(replica, request, rows, isComplete)));
             }
         });
+    }
+
+    static Reply createFencedExpiryRefusal() {
+        return Reply.createUnavailable("it has no leader, and a value that has expired since may have been renewed");
     }
 
     /** While the clock awaits its confirmation, a read would meet the same expiry again at once. */

@@ -24,6 +24,11 @@ record ExpiryWindow(long provenSeconds, long nowSeconds) {
         return provenSeconds == Long.MAX_VALUE ? this : withNowSeconds(clock.getCausalSeconds());
     }
 
+    /** A fenced survivor has waited for no condition: the log of its failed leader may renew any value that expires after {@code appliedSeconds}. */
+    ExpiryWindow limitToAppliedEntries(long appliedSeconds) {
+        return new ExpiryWindow(Math.min(provenSeconds, appliedSeconds), nowSeconds);
+    }
+
     /** Returns whether a range whose first expiry is at {@code nextExpirySeconds} may have one in this window. */
     boolean mayContainExpiry(long nextExpirySeconds) {
         return provenSeconds < nowSeconds && nextExpirySeconds <= nowSeconds;

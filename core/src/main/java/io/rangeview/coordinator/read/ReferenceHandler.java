@@ -15,6 +15,7 @@ import io.rangeview.table.read.ReferencingRow;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.OmittedRowException;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.state.PendingWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,8 @@ public record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replace
             BaseReplica replica, RangeRequest.ReferenceRead request, long deadlineNanos, Consumer<Reply> callback) {
         switch (request) {
             case RangeRequest.CellRead cellRead -> readCells(replica, cellRead, deadlineNanos, callback);
+            case RangeRequest.CurrentRowRead _
+            when mayHideRenewal(replica) -> callback.accept(BaseReader.createFencedExpiryRefusal());
             case RangeRequest.CurrentRowRead rowRead ->
                 replica.confirmRead(
                         new KeyRange(rowRead.baseKey(), KeyRange.getSuccessor(rowRead.baseKey())), refusal -> {
@@ -37,6 +40,12 @@ public record ReferenceHandler(ReadThrottle readThrottle, ReplacedValues replace
                             }
                         });
         }
+    }
+
+    /** The read of a current row has no {@link ExpiryWindow}, so a fenced survivor refuses it if any row can expire. */
+    private static boolean mayHideRenewal(BaseReplica replica) {
+        return replica.getRaftGroup().isFencedSurvivor()
+                && replica.getPendingWork().nextExpirySeconds() != PendingWork.NO_EXPIRY;
     }
 
     /** The cells may be in any of the node's ranges, which a snapshot of {@code replica} cannot read. Their hashes identify them at any time. */

@@ -35,6 +35,10 @@ final class AppliedSeconds {
         }
     }
 
+    long getLatestSeconds() {
+        return boundaries.getFirst().seconds();
+    }
+
     /** Returns a lower bound of the seconds of leader time that the entries after {@code index} span. */
     long computeSecondsAfter(long index) {
         List<Boundary> laterBoundaries = boundaries.stream()

@@ -455,6 +455,11 @@ public final class BaseReplica {
                 : Math.clamp(clock.getCausalSeconds(), requestSeconds, seconds);
     }
 
+    /** Returns the second of the last applied entry. No later entry finds a value live that has expired by then. */
+    public long getAppliedSeconds() {
+        return appliedSeconds.getLatestSeconds();
+    }
+
     private boolean containsIndex(StoreReader snapshot, long index) {
         try (StoreIterator iterator = new ChangeLog(snapshot, getKeyspace()).openIterator(index, false)) {
             return iterator.next();

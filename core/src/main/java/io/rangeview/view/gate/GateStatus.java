@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseRange the base range of a segment with that condition, or with the oldest proof
  * @param oldestProof null if the condition is not {@code READY}, or if there are no segments
- * @param oldestCompleteProof as {@code oldestProof}, but the segments also have the parts of the logged batches that were unfinished then; null if one has no such proof
+ * @param oldestSerialProof as {@code oldestProof}, but the segments also have the parts of the logged batches that were unfinished then; null if one has no such proof
+ * @param oldestCompleteProof as {@code oldestSerialProof}, without the proofs of fenced survivors
  */
 public record GateStatus(
         Condition condition,
         int baseRange,
         @Nullable ProbeStamp oldestProof,
+        @Nullable ProbeStamp oldestSerialProof,
         @Nullable ProbeStamp oldestCompleteProof) {
     public static final GateStatus NO_SEGMENTS = new GateStatus(Condition.READY, 0, null);
     public static final GateStatus NOT_HELD = new GateStatus(Condition.NOT_HELD, 0, null);
@@ -35,7 +37,7 @@ public record GateStatus(
 
     /** Creates a status whose proof is complete. */
     public GateStatus(Condition condition, int baseRange, @Nullable ProbeStamp oldestProof) {
-        this(condition, baseRange, oldestProof, oldestProof);
+        this(condition, baseRange, oldestProof, oldestProof, oldestProof);
     }
 
     public boolean isReady() {
@@ -55,19 +57,33 @@ public record GateStatus(
             return oldestProof == null ? other : this;
         }
         int oldestRange = oldestProof.isAfter(other.oldestProof) ? other.baseRange : baseRange;
-        ProbeStamp completeProof = oldestCompleteProof == null || other.oldestCompleteProof == null
-                ? null
-                : oldestCompleteProof.combineOldest(other.oldestCompleteProof);
-        return new GateStatus(condition, oldestRange, oldestProof.combineOldest(other.oldestProof), completeProof);
+        return new GateStatus(
+                condition,
+                oldestRange,
+                oldestProof.combineOldest(other.oldestProof),
+                combineOldest(oldestSerialProof, other.oldestSerialProof),
+                combineOldest(oldestCompleteProof, other.oldestCompleteProof));
     }
 
-    /** Returns the status for a read that must not miss a part of a batch whose other parts are visible: a {@code SERIAL} one, or one that meets an expiry. */
+    private static @Nullable ProbeStamp combineOldest(@Nullable ProbeStamp first, @Nullable ProbeStamp second) {
+        return first == null || second == null ? null : first.combineOldest(second);
+    }
+
+    /** Returns the status for a {@code SERIAL} read, which must not miss a part of a batch whose other parts are visible. */
+    GateStatus withSerialProofs() {
+        return withOldestProof(oldestSerialProof);
+    }
+
+    /** Returns the status for a read that meets an expiry, which must not miss a renewal that is prepared or uncommitted. */
     GateStatus withoutPartialProofs() {
-        if (Objects.equals(oldestProof, oldestCompleteProof)) {
-            return this;
-        }
-        return new GateStatus(
-                oldestCompleteProof == null ? Condition.UNPROVEN : condition, baseRange, oldestCompleteProof);
+        return withOldestProof(oldestCompleteProof);
+    }
+
+    private GateStatus withOldestProof(@Nullable ProbeStamp proof) {
+        return Objects.equals(oldestProof, proof)
+                ? this
+                : new GateStatus(
+                        proof == null ? Condition.UNPROVEN : condition, baseRange, proof, proof, oldestCompleteProof);
     }
 
     public long computeProofAgeNanos(Clock clock) {

@@ -61,7 +61,7 @@ record ProofRequirement(
 
     boolean isSatisfiedBy(GateStatus status) {
         boolean isRecent = request.isSerial()
-                ? isProvenAfterArrival(status.withoutPartialProofs())
+                ? isProvenAfterArrival(status.withSerialProofs())
                 : isProvenAfterArrival(status) || isFresh(status, maxProofAgeNanos);
         return isRecent && (expirySeconds == 0 || expirySeconds <= computeProvenSeconds(status));
     }
@@ -104,7 +104,13 @@ record ProofRequirement(
     }
 
     Reply createRefusal(GateStatus status) {
-        boolean awaitsBatch = isProvenAfterArrival(status) && !isProvenAfterArrival(status.withoutPartialProofs());
+        if (expirySeconds != 0
+                && isProvenAfterArrival(status.withSerialProofs())
+                && !isProvenAfterArrival(status.withoutPartialProofs())) {
+            return Reply.createUnavailable(
+                    "a value has expired while a base range has no leader, and may have been renewed");
+        }
+        boolean awaitsBatch = isProvenAfterArrival(status) && !isProvenAfterArrival(status.withSerialProofs());
         return Reply.createUnavailable(
                 awaitsBatch ? "it waits for an unfinished logged batch" : describeStatus(status));
     }

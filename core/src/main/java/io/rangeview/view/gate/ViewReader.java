@@ -294,7 +294,7 @@ public final class ViewReader {
         PageBoundary boundary = new PageBoundary(runtime, gate, request, read.viewRange());
         GateStatus status = getStatus(read);
         boolean needsProofs = boundary.mayLagPreviousSnapshot(status);
-        GateStatus serialStatus = status.withoutPartialProofs();
+        GateStatus serialStatus = status.withSerialProofs();
         boolean isLagging = !serialStatus.isReady()
                 || ProofAge.computeNanos(runtime, serialStatus.oldestProof(), request) >= WARNING_PROOF_AGE_NANOS;
         if (boundary.mayHaveBeenCrossed() || (needsProofs && isLagging)) {

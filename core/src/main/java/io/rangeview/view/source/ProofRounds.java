@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.flow.ServiceLimits;
+import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.Schema;
@@ -14,6 +15,7 @@ import io.rangeview.view.stream.StreamRequest;
 import io.rangeview.view.stream.StreamTiming;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,8 @@ import java.util.stream.Stream;
  * batch delays no view of another table. A {@link StreamEvent.PartialProof} covers the views of its own tables.
  *
  * <p>Invariant: a partial proof omits only unacknowledged writes. A batch is acknowledged after each part is applied, and the read index then includes that entry.
+ *
+ * <p>Invariant: a fenced survivor gives only partial proofs, so it proves no expiry. The log of its failed leader may hold a renewal that commits later.
  */
 final class ProofRounds {
     /** A round costs a read index for each range, so periodic rounds are further apart on a shard with many. */
@@ -67,6 +71,12 @@ final class ProofRounds {
 
         /** The pending ranges that have released all deltas except those of some parts, and the tables of those. */
         final Map<RangeSource, Set<Integer>> awaitedTableIds = new LinkedHashMap<>();
+
+        /** The ranges whose read index is that of a fenced survivor. */
+        final Set<RangeSource> fencedSources = new HashSet<>();
+
+        /** Those of them that have released all deltas. */
+        final BitSet releasedFencedRanges = new BitSet();
 
         int pendingCount = 1;
         boolean hasUnsentResult = true;
@@ -137,29 +147,35 @@ final class ProofRounds {
         for (RangeSource range : ranges) {
             if (range.hasLiveFeeds()) {
                 round.pendingCount++;
-                range.getReplica()
-                        .getRaftGroup()
-                        .requestFencedReadIndex(readIndex -> awaitRelease(round, range, readIndex));
+                RaftGroup group = range.getReplica().getRaftGroup();
+                boolean isFenced = group.isFencedSurvivor();
+                group.requestFencedReadIndex(readIndex -> awaitRelease(round, range, readIndex, isFenced));
             }
         }
         finishConfirmation(round);
         scheduleTimeout(round);
     }
 
-    private void awaitRelease(Round round, RangeSource range, long readIndex) {
+    private void awaitRelease(Round round, RangeSource range, long readIndex, boolean isFenced) {
         if (readIndex < 0) {
             finishConfirmation(round);
             return;
         }
         round.readIndexes.put(range, readIndex);
+        if (isFenced) {
+            round.fencedSources.add(range);
+        }
         range.getReplica().awaitViewDeltas(readIndex, isVerified -> {
             round.readIndexes.remove(range);
             round.awaitedTableIds.remove(range);
-            if (isVerified) {
+            if (isVerified && isFenced) {
+                round.releasedFencedRanges.set(range.getReplica().getRange());
+                round.hasUnsentResult = true;
+            } else if (isVerified) {
                 range.recordConfirmation(round.number);
                 round.hasUnsentResult = true;
             } else if (!range.getReplica().isClosed() && runtime.getNowNanos() - round.deadlineNanos < 0) {
-                awaitRelease(round, range, readIndex);
+                awaitRelease(round, range, readIndex, isFenced);
                 return;
             }
             finishConfirmation(round);
@@ -236,9 +252,12 @@ final class ProofRounds {
         }
         BitSet unansweredRanges = (BitSet) exceptedRanges.clone();
         BitSet partialRanges = new BitSet();
+        BitSet fencedRanges = (BitSet) round.releasedFencedRanges.clone();
         Set<Integer> awaitedViewIds = new TreeSet<>();
         round.awaitedTableIds.forEach((range, tableIds) -> {
-            unansweredRanges.clear(range.getReplica().getRange());
+            if (!round.fencedSources.contains(range)) {
+                unansweredRanges.clear(range.getReplica().getRange());
+            }
             partialRanges.set(range.getReplica().getRange());
             for (int tableId : tableIds) {
                 range.getReplica()
@@ -263,11 +282,13 @@ final class ProofRounds {
                 probe.getKey()
                         .getSender()
                         .sendNow(new StreamEvent.Proof(stamp, unansweredRanges, exceptedViewIds, leaderlessRanges));
-                if (sendsPartialProofs()) {
-                    probe.getKey()
-                            .getSender()
-                            .sendNow(new StreamEvent.PartialProof(stamp, partialRanges, alteredViewIds));
-                }
+            }
+            StreamSender sender = probe.getKey().getSender();
+            if (sendsPartialProofs() && !partialRanges.isEmpty()) {
+                sender.sendNow(new StreamEvent.PartialProof(stamp, partialRanges, alteredViewIds, false));
+            }
+            if (!fencedRanges.isEmpty()) {
+                sender.sendNow(new StreamEvent.PartialProof(stamp, fencedRanges, alteredViewIds, true));
             }
         }
     }

@@ -186,13 +186,17 @@ public sealed interface StreamEvent extends Encodable {
     /**
      * As {@link Proof}, for the live feeds of {@code baseRanges}, which may still lack parts of logged batches that were prepared before {@code stamp}.
      * Such a batch is not acknowledged yet, so this satisfies {@code max_staleness}. It follows a proof with the same stamp, and needs feature version 8.
+     *
+     * @param hasParts whether the feeds do have those parts, so that it also satisfies {@code SERIAL} reads. Their source is then a fenced survivor, which proves no expiry
      */
-    record PartialProof(ProbeStamp stamp, BitSet baseRanges, List<Integer> exceptedViewIds) implements StreamEvent {
+    record PartialProof(ProbeStamp stamp, BitSet baseRanges, List<Integer> exceptedViewIds, boolean hasParts)
+            implements StreamEvent {
         @Override
         public void writeTo(ByteWriter writer) {
             stamp.writeTo(writer.writeByte(PARTIAL_PROOF_TAG));
             writer.writeBytes(baseRanges.toByteArray());
             writer.writeList(exceptedViewIds, (viewId, output) -> output.writeVarLong(viewId));
+            writer.writeBoolean(hasParts);
         }
     }
 
@@ -215,7 +219,8 @@ public sealed interface StreamEvent extends Encodable {
                 new PartialProof(
                         ProbeStamp.readFrom(reader),
                         BitSet.valueOf(reader.readBytes()),
-                        reader.readList(ByteReader::readVarInt));
+                        reader.readList(ByteReader::readVarInt),
+                        reader.readBoolean());
             default -> throw new DecodingException("unknown stream event tag " + tag);
         };
     }

@@ -41,18 +41,24 @@ final class GateSummary {
             GateStatus.Condition condition,
             @Nullable StreamProof streamProof,
             @Nullable ProbeStamp ownProof,
+            @Nullable ProbeStamp ownSerialProof,
             @Nullable ProbeStamp ownCompleteProof) {
         static StatusKey fromGroup(SegmentGroup group) {
             GateStatus status = group.getGateStatus();
             StreamProof streamProof = status.isReady() ? group.getSubscription().getStreamProof() : null;
             return streamProof == null
-                    ? new StatusKey(status.condition(), null, status.oldestProof(), status.oldestCompleteProof())
-                    : new StatusKey(status.condition(), streamProof, null, null);
+                    ? new StatusKey(
+                            status.condition(),
+                            null,
+                            status.oldestProof(),
+                            status.oldestSerialProof(),
+                            status.oldestCompleteProof())
+                    : new StatusKey(status.condition(), streamProof, null, null, null);
         }
 
         GateStatus getStatus(int baseRange) {
             return streamProof == null
-                    ? new GateStatus(condition, baseRange, ownProof, ownCompleteProof)
+                    ? new GateStatus(condition, baseRange, ownProof, ownSerialProof, ownCompleteProof)
                     : new GateStatus(condition, baseRange, streamProof.getStamp());
         }
     }

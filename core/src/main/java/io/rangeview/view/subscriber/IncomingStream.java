@@ -162,7 +162,10 @@ final class IncomingStream {
             if (event.baseRanges().get(feed.getBaseRange())
                     && !event.exceptedViewIds().contains(feed.getViewId())) {
                 group.getSubscription()
-                        .addPartialProof(event.stamp(), requireNonNull(proof).getStamp());
+                        .addPartialProof(
+                                event.stamp(),
+                                event.hasParts(),
+                                requireNonNull(proof).getStamp());
                 proofListener.accept(group);
             }
         }

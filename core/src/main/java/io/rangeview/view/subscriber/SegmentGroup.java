@@ -209,7 +209,12 @@ final class SegmentGroup {
             condition = proof == null ? GateStatus.Condition.UNPROVEN : GateStatus.Condition.READY;
         }
         return condition == GateStatus.Condition.READY
-                ? new GateStatus(condition, feed.getBaseRange(), proof, subscription.getCompleteProof())
+                ? new GateStatus(
+                        condition,
+                        feed.getBaseRange(),
+                        proof,
+                        subscription.getSerialProof(),
+                        subscription.getCompleteProof())
                 : new GateStatus(condition, feed.getBaseRange(), null);
     }
 

@@ -42,6 +42,7 @@ final class Subscription {
     private int feedNumber;
     private @Nullable ProbeStamp ownProof;
     private @Nullable ProbeStamp partialProof;
+    private @Nullable ProbeStamp fencedProof;
     private @Nullable StreamProof streamProof;
     private long lastProgressNanos;
     private int failureCount;
@@ -82,11 +83,20 @@ final class Subscription {
     /** Returns the latest proof since the node started, complete or partial, or null. */
     @Nullable
     ProbeStamp getProof() {
-        ProbeStamp complete = getCompleteProof();
-        return partialProof != null && (complete == null || partialProof.isAfter(complete)) ? partialProof : complete;
+        return selectLater(partialProof, getSerialProof());
     }
 
     /** Returns the latest proof that includes the parts of unfinished batches, or null. */
+    @Nullable
+    ProbeStamp getSerialProof() {
+        return selectLater(fencedProof, getCompleteProof());
+    }
+
+    private static @Nullable ProbeStamp selectLater(@Nullable ProbeStamp first, @Nullable ProbeStamp second) {
+        return first != null && (second == null || first.isAfter(second)) ? first : second;
+    }
+
+    /** As {@link #getSerialProof}, but a leader has confirmed it, so it also proves expiries. */
     @Nullable
     ProbeStamp getCompleteProof() {
         return streamProof == null ? ownProof : streamProof.getStamp();
@@ -144,12 +154,16 @@ final class Subscription {
         if (isLatest) {
             streamProof = latest;
             partialProof = null;
+            fencedProof = null;
             recordSuccess();
         }
     }
 
-    /** Every source would wait for the same batches, so this counts as progress. */
-    void addPartialProof(ProbeStamp stamp, ProbeStamp latestStamp) {
+    /** Every source would wait for the same batches or leader, so this counts as progress. */
+    void addPartialProof(ProbeStamp stamp, boolean hasParts, ProbeStamp latestStamp) {
+        if (hasParts) {
+            fencedProof = selectLater(stamp, fencedProof);
+        }
         if (partialProof == null || stamp.isAfter(partialProof)) {
             partialProof = stamp;
             recordTimelyProof(stamp, latestStamp);
@@ -185,6 +199,7 @@ final class Subscription {
         changeStage(stage == Stage.INACTIVE, Stage.INACTIVE);
         ownProof = requireNonNull(ownProof).combineOldest(other);
         partialProof = null;
+        fencedProof = null;
     }
 
     /**
