@@ -13,4 +13,6 @@ the scan until the chain changes. A failed scan makes it a damaged replica, whic
 
 **Test.** `SoleSurvivorDriftTest`.
 
-**Cost.** If a range loses two replicas during writes, or its survivor restarts, its reads are refused for one scan of the range at the rate of a restore. So are view reads, once that exceeds `max_staleness`.
+**Cost.** If a range loses two replicas during writes, or its survivor restarts, its reads are refused for one scan of the range. So are view reads, once that exceeds `max_staleness`.
+That scan was paced like a restore, and read the large cells, whose hashes the digest covers anyway. On six nodes with 200,000 rows, `SERIAL` view reads failed for 7.5 s in 0.5.0.
+None failed with an unpaced scan of the small cells and [slice digests](../../design/slice-digests.md), in one run each.
