@@ -506,8 +506,7 @@ public final class WriteProposer {
 
     /** Proofs wait for a transaction's parts, so a prepare fails at once, and as a timeout, which also aborts an earlier attempt of it. */
     private Reply refuseAsSoleSurvivor(WriteKind kind) {
-        String cause =
-                "it has one live replica, and accepts writes once another returns or a further node logs them";
+        String cause = "it has one live replica, and accepts writes once another returns or a further node logs them";
         return kind == WriteKind.PREPARE
                 ? new Reply.Failure(new RequestException(RequestException.Kind.TIMEOUT, cause))
                 : createRetry(RequestException.Kind.UNAVAILABLE, cause);
