@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A returned node serves clients and syncs slowly, so its copies get the minimum rate. The range is written faster than that. */
 final class PacedSnapshotTest {
@@ -47,9 +49,10 @@ final class PacedSnapshotTest {
         assertThat(isFollowingLog()).as("whether the replica follows the log").isTrue();
     }
 
-    @Test
-    void catchesUpIfItsDiskIsFasterThanTheWrites() {
-        assertCatchesUpDuringLargeWrites(Duration.ofMillis(1));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void catchesUpIfItsDiskIsFasterThanTheWrites(int latencyMillis) {
+        assertCatchesUpDuringLargeWrites(Duration.ofMillis(latencyMillis));
     }
 
     @Test
