@@ -58,6 +58,7 @@ public final class ReplicaHost {
     private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
     private final IdleCheckpointer checkpointer;
+    private final AppendLoader appendLoader;
     private final ProposalPrefetcher proposalPrefetcher;
     private final SnapshotSender snapshotSender;
     private final TransferEndpoint snapshotTransfers;
@@ -97,7 +98,8 @@ public final class ReplicaHost {
         this.applyScheduler =
                 new ApplyScheduler(environment, raftHost.getStallDetector().getStoreTasks(), store);
         this.checkpointer = new IdleCheckpointer(applyScheduler);
-        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
+        this.appendLoader = new AppendLoader(environment.runtime(), store);
+        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store, appendLoader);
         this.snapshotSender = new SnapshotSender(environment, store, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
                 environment.runtime(),
@@ -230,6 +232,10 @@ public final class ReplicaHost {
 
     ReplicaObserver getObserver() {
         return observer;
+    }
+
+    AppendLoader getAppendLoader() {
+        return appendLoader;
     }
 
     ProposalPrefetcher getProposalPrefetcher() {
@@ -402,6 +408,7 @@ public final class ReplicaHost {
         openSalvagedRanges();
         listMembers().forEach(RangeMember::handleTick);
         durabilityTracker.handleTick();
+        appendLoader.handleTick();
         snapshotSender.handleTick();
         driftReporters.values().forEach(DriftReporter::handleTick);
         publishAwaitedBytes();
