@@ -17,10 +17,10 @@ import java.util.concurrent.TimeUnit;
 final class TurnPacer {
     private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final double UNPACED_BUSY_SHARE = 1.0 / 3;
-    private static final double MAX_FULLY_PACED_BUSY_SHARE = 0.85;
+    private static final double FULLY_PACED_BUSY_SHARE = 0.9;
 
-    /** Flushes, collections and the log's syncs come in bursts that need most of a CPU, however many the node has. */
-    private static final double RESERVED_CPUS = 0.55;
+    /** On a single CPU, flushes, collections and the log's syncs take their time from the loop, and need about half of it in bursts. */
+    private static final double SINGLE_CPU_FULLY_PACED_BUSY_SHARE = 0.45;
 
     private static final long BUSY_LOOP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final double UNPACED_LOOP_UTILIZATION = 0.5;
@@ -46,7 +46,7 @@ final class TurnPacer {
 
     /** @param cpuCount that of the whole node */
     TurnPacer(int cpuCount, long nowNanos) {
-        fullyPacedBusyShare = Math.min(MAX_FULLY_PACED_BUSY_SHARE, 1 - RESERVED_CPUS / cpuCount);
+        fullyPacedBusyShare = cpuCount == 1 ? SINGLE_CPU_FULLY_PACED_BUSY_SHARE : FULLY_PACED_BUSY_SHARE;
         windowStartNanos = nowNanos;
     }
 

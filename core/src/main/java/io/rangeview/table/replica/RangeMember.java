@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
-import io.rangeview.raft.RaftNode;
 import io.rangeview.raft.Entry;
+import io.rangeview.raft.RaftNode;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.replication.StateMachine;

@@ -44,15 +44,7 @@ class TurnPacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "1, 0.33, 0",
-        "1, 0.45, 1000",
-        "2, 0.33, 0",
-        "2, 0.53, 252",
-        "2, 0.73, 1000",
-        "8, 0.59, 247",
-        "8, 0.85, 1000"
-    })
+    @CsvSource({"1, 0.33, 0", "1, 0.45, 1000", "2, 0.33, 0", "2, 0.6167, 250", "2, 0.9, 1000", "8, 0.6167, 250"})
     void followsTheBusyShareOfTheCpus(int cpuCount, double busyShare, long expectedMicros) {
         pacer = new TurnPacer(cpuCount, 0);
         pacer.setLoad(busyShare, 0.3, 0);
