@@ -50,7 +50,6 @@ public final class SimulatedStore implements Stores {
     private boolean exceedsScanCache;
     private long cachingSnapshotCount;
     private long flushCount;
-    private long requestedKeyCount;
     private long automaticFlushCount;
     private long readBytes;
     private long writtenBytes;
@@ -114,11 +113,6 @@ public final class SimulatedStore implements Stores {
             }
             write(writes);
         });
-    }
-
-    /** Returns the number of keys that were passed to {@link ResidentAccess#loadKeys}. */
-    public long getRequestedKeyCount() {
-        return requestedKeyCount;
     }
 
     public SimulatedRangeFiles getRangeFiles() {
@@ -374,7 +368,6 @@ public final class SimulatedStore implements Stores {
 
         @Override
         public void loadKeys(KeyBatch keys, LoadCallback callback) {
-            requestedKeyCount += keys.getKeyCount();
             getAccess().loadKeys(keys, callback);
         }
 

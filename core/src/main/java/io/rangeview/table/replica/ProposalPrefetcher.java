@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Reads the rows of a shard's proposed writes while they are replicated, so that their leader's apply does not wait for the
- * disk. It uses the foreground workers, which are awake anyway, while the loop has no time for the {@link AppendLoader}. See journal/design/base-reads.md.
+ * disk. It uses the foreground workers, which are awake anyway. See journal/design/base-reads.md.
  */
 final class ProposalPrefetcher {
     private static final int MAX_RUNNING_TASKS = 4;
@@ -19,25 +19,20 @@ final class ProposalPrefetcher {
 
     private final WorkerPool workers;
     private final Store store;
-    private final AppendLoader appendLoader;
     private final CoalescedTask dispatcher;
     private List<Proposal> proposals = new ArrayList<>();
     private int runningTaskCount;
 
     private record Proposal(byte[] command, RangeSchema schema) {}
 
-    ProposalPrefetcher(ShardRuntime runtime, Store store, AppendLoader appendLoader) {
-        this.appendLoader = appendLoader;
+    ProposalPrefetcher(ShardRuntime runtime, Store store) {
         this.workers = runtime.foregroundWorkers();
         this.store = store;
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTask);
     }
 
     void addProposal(byte[] command, RangeSchema schema) {
-        if (runningTaskCount < MAX_RUNNING_TASKS
-                && proposals.size() < MAX_PROPOSALS_PER_TASK
-                && store.hasSlowReads()
-                && !appendLoader.isLoadingFor(true)) {
+        if (runningTaskCount < MAX_RUNNING_TASKS && proposals.size() < MAX_PROPOSALS_PER_TASK && store.hasSlowReads()) {
             proposals.add(new Proposal(command, schema));
             dispatcher.requestRun();
         }

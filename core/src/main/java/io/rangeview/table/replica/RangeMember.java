@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
-import io.rangeview.raft.Entry;
 import io.rangeview.raft.RaftNode;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -156,13 +155,6 @@ public final class RangeMember implements StateMachine {
         if (replica != null) {
             host.getApplyScheduler().scheduleApply(replica);
             replica.getProposer().handleCommit();
-        }
-    }
-
-    @Override
-    public void handleAppend(List<Entry> entries) {
-        if (replica != null) {
-            host.getAppendLoader().addEntries(replica, entries);
         }
     }
 

@@ -58,7 +58,6 @@ public final class ReplicaHost {
     private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
     private final IdleCheckpointer checkpointer;
-    private final AppendLoader appendLoader;
     private final ProposalPrefetcher proposalPrefetcher;
     private final SnapshotSender snapshotSender;
     private final TransferEndpoint snapshotTransfers;
@@ -98,8 +97,7 @@ public final class ReplicaHost {
         this.applyScheduler =
                 new ApplyScheduler(environment, raftHost.getStallDetector().getStoreTasks(), store);
         this.checkpointer = new IdleCheckpointer(applyScheduler);
-        this.appendLoader = new AppendLoader(environment.runtime(), store);
-        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store, appendLoader);
+        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, store, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
                 environment.runtime(),
@@ -232,10 +230,6 @@ public final class ReplicaHost {
 
     ReplicaObserver getObserver() {
         return observer;
-    }
-
-    AppendLoader getAppendLoader() {
-        return appendLoader;
     }
 
     ProposalPrefetcher getProposalPrefetcher() {
@@ -408,7 +402,6 @@ public final class ReplicaHost {
         openSalvagedRanges();
         listMembers().forEach(RangeMember::handleTick);
         durabilityTracker.handleTick();
-        appendLoader.handleTick();
         snapshotSender.handleTick();
         driftReporters.values().forEach(DriftReporter::handleTick);
         publishAwaitedBytes();

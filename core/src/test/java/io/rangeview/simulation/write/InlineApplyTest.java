@@ -41,16 +41,6 @@ class InlineApplyTest {
     }
 
     @Test
-    void loadsTheRowsOfNewEntriesOnEachReplicaWhileReadsAreSlow() {
-        countInlineEntries(Set.of(Urgency.values()), 10);
-
-        // A write names its row and its partition's header.
-        assertThat(cluster.getMachines())
-                .extracting(machine -> machine.getDisk().getBaseStore().getRequestedKeyCount())
-                .containsOnly(2L * ROW_COUNT);
-    }
-
-    @Test
     void leavesLargeWritesToTheWorkers() {
         assertThat(countInlineEntries(Set.of(Urgency.values()), 20_000)).isZero();
     }
