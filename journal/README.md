@@ -110,6 +110,7 @@ describes today's.
 ### Load and memory
 
 - [Admission control](design/admission-control.md)
+- [Admission by cost](design/admission-by-cost.md)
 - [Admission at the range](design/local-admission.md)
 - [Measurements of overload](design/overload-measurements.md)
 - [Backpressure and priorities for clients](design/client-backpressure.md)
@@ -151,6 +152,7 @@ describes today's.
 - [Fewer messages for a write, and longer turns](design/packets-and-turns.md)
 - [Pacing turns and syncs by the load](design/pacing-by-load.md)
 - [Applying entries on the event loop](design/inline-apply.md)
+- [Encoded frames, and view work on the loop](design/encoded-frames.md)
 - [Sending one witness its entries late](design/deferred-witnesses.md)
 - [One RPC layer](design/rpc-layer.md)
 - [Feeds and metadata at 300 nodes](design/scaling.md)
