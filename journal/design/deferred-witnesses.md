@@ -22,3 +22,14 @@ A leader sends the more distant witness its entries with the heartbeats, every 1
 It does so only while all five voters are connected, verified and caught up, the membership is settled, and it caches under 128 KiB. A commit that takes a whole tick ends the deferral, so two voters that become slow together delay writes by up to 100 ms.
 
 The commit rule and the messages are unchanged, so it needs no feature version. The Raft simulation defers for the seeds in which replicas know their connections.
+
+## Result
+
+Twelve nodes of one core at 10,000 writes/s, with the variant [switched in the running nodes](pacing-by-load.md#method). CPU µs a write (range of four windows), and the median write in ms:
+
+| Turns | Both at once | One deferred |
+| --- | --- | --- |
+| By load, about 1 ms | 532 (509-553); 5.8 | 532 (513-547); 6.0 |
+| 0.5 ms | 668 (626-693); 4.1 | 634 (628-653); 4.2 |
+
+**No gain beyond the noise is shown.** With eleven peers and long turns, most messages share a socket write anyway. The gain on 60 nodes, for which it was built, is only modelled.

@@ -46,14 +46,37 @@ Near saturation, short turns gain little latency, because a turn's own work take
 
 ## Decision
 
-- No pacing while the node's CPUs, kernel and other processes included, are less than a third busy. The interval then grows with the square of the excess, to 1 ms when 0.55 CPUs are idle, or 15% of many.
+- No pacing while the node's CPUs, kernel and other processes included, are less than a third busy. The interval then grows with the square of the excess, to 1 ms at 90%, or at 45% on a node of one CPU. Two CPUs first reached it at 73%, which gave the median of 8.8 ms above.
 - A loop that is over half busy gets up to 0.3 ms even beside idle CPUs. Unpaced, it was 93% busy at 20,000 writes/s, which leaves it no time to apply entries and looks like overload.
 - The message rate still limits the interval, so a few clients never wait.
 - The time between syncs is three turns, from 0.5 to 2 ms.
 - The cluster's size no longer counts.
 
 **This is a trade-off.** A node with idle CPUs now spends them on latency, so its CPU time for a write is higher than in 0.5.0. A node of one CPU does the opposite: it is fully paced from 45% on, which no rule of the busy share alone allows together with a short median on two CPUs.
-A client with a fixed, small number of writes in flight therefore gets fewer writes a second from nodes of one CPU (not measured).
+A client with a fixed, small number of writes in flight therefore gets fewer writes a second from nodes of one CPU: 3,400 with 16 in flight, against 4,900 with fixed turns of 0.25 ms, which are about those of 0.5.0 at that rate (three windows each, on a busy machine).
+
+## Result
+
+The same method, later, with the resident store and inline apply. The six nodes ran on a slower host, which took 66 s from their CPUs, so compare only within a group.
+
+| Nodes, cores, writes/s | Pacing | CPU µs | Write p50; p99, ms | View lag p99 |
+| --- | --- | --- | --- | --- |
+| 6, 12, 1,024 in flight | By load: 78,000 writes/s | 113 | 11.4; 38 | 67 |
+| | 0.5; 1.5 ms: 86,000 | 114 | 10.2; 37 | 70 |
+| 6, 12, 60,000 | By load | 146 (140-149) | 12.1; 32 | 67 |
+| | 1; 2 ms | 143 (135-144) | 12.0; 44 | 80 |
+| 6, 12, 50,000 | By load | 157 (156-160) | 7.1; 23 | 52 |
+| | 0.15; 0.5 ms | 186 (185-187) | 5.6; 18 | 49 |
+| | 0.25; 0.75 ms, and followers never wait | 181 (177-185) | 4.7; 25 | 33 |
+| 3, 3, 4,000 | By load | 345 (336-356) | 5.4; 9 | 6 |
+| 12, 12, 10,000 | By load | 532 (513-547) | 6.0; 9 | 6 |
+| | 0.5; 1.5 ms | 634 (628-653) | 4.2; 7 | 5 |
+
+The two peaks differ in their background work too, 12 against 4 µs, so the longer turn's part in the lower one is not known.
+A log writer that waits out its interval before it sleeps took 42 µs instead of 48 at 4,000 writes/s.
+
+**Both targets are missed.** At 4,000 writes/s a write takes about 360 µs with all threads, against 424 to 498 for 0.5.0 on another day. At 50,000 the nodes are over two thirds busy, and no pacing gave a median under 4.7 ms.
+Pacing cannot close either gap: a write's own work must shrink. On one core, applying takes 31% of the loop, the handlers of peers' messages 12%, socket calls 14%, and Raft's turn 8%.
 
 ## Not kept
 
