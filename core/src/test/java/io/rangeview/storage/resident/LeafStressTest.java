@@ -14,8 +14,10 @@ import io.rangeview.storage.WriteSet;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Real threads read and load rows while others overwrite them with varying sizes, so that leaves are split, merged, evicted and recycled. A
  * value encodes its key and version. No row is ever absent, and no read may be older than the last write that ended before it.
  */
+@Timeout(value = 20, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // A corrupt tree hangs.
 class LeafStressTest {
     private static final int WRITER_COUNT = 2;
     private static final int SCANNED_ROW_COUNT = 20;

@@ -20,9 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Real threads move rows, and store a cursor with their digest in the same batch. Each snapshot and each checkpoint must match its cursors,
  * and have the batches that ended before it.
  */
+@Timeout(value = 20, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // A corrupt tree hangs.
 class SnapshotStressTest {
     private static final int WRITER_COUNT = 3;
     private static final int ROWS_PER_WRITER = 24;
