@@ -85,7 +85,7 @@ Three nodes, `projected`, with the loops' inline work where the store allows it.
 | Shares of that: writes; point reads; pages; checkpoints; collections | 8.7%; 5.8%; 6.4%; 5.0%; 1.8% | 16.1%; 3.7%; 2.1%; 3.9%; 9.9% |
 | `1g`, 925,000 rows in 3,840 MiB, the same build. Both were overloaded at 12,000 writes/s, on a contended host | 468 | 520 |
 
-The last row has not been measured since those steps.
+The last row has not been measured since those steps. The final check was exact with `full` on `1g` nodes, and with 250,000 rows on `512m` nodes, both without faults.
 
 ## What stands in the way
 
