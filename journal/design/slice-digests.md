@@ -25,7 +25,7 @@ A checkpoint already has about 100 KB of recent writes, so 32 KB more are 16 byt
   It does so again when the table has grown fourfold. That needs feature version 8.
 - Meanwhile the `RangeState` collects the deltas of new entries. The slices are kept only if they add up to the table's digest, and `SliceCheck` tests that sum again before it relies on them.
 - The survivor takes the changed keys from its change log, and hashes their slices. It reads all other tables whole.
-- It reads everything if the change log is trimmed or damaged, or if an unconfirmed entry has changed the chain and no row: a failed condition, a write without effect, or a step of a transaction.
+- It reads everything if the change log is trimmed or damaged, or if an unconfirmed entry has failed or changed the chain, and has changed no row: a refused write, a failed condition, a write without effect, or a step of a transaction.
   Such an entry does not name its partition, and drift may be why it changed nothing.
 
 **The whole scan still follows, while the survivor serves.** The first version omitted it, and missed that a survivor goes on to apply entries: expiry, or writes once a replacement logs them.

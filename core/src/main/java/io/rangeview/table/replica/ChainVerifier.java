@@ -55,7 +55,11 @@ public final class ChainVerifier {
     private boolean hasLoggedDispute;
     private long loggedMissedIndex;
     private boolean isSurvivorScanRunning;
-    /** The chain up to which a sole survivor's last audit has checked the changed rows, if it has not scanned all. Any later change ends that audit. */
+
+    /**
+     * The only chain that a sole survivor may serve, if its last audit has not scanned all rows. Only a scan of all rows clears it, because a
+     * cancelled audit can still report that it has passed.
+     */
     private @Nullable Long unscannedChain;
 
     /** Whether the scan of all rows is running that follows a scan of slices. */
@@ -212,8 +216,7 @@ public final class ChainVerifier {
         if (index > getVerifiedIndex()) {
             followerLag.recordReport(index, runtime.getNowNanos());
         }
-        if (unscannedChain != null && unscannedChain != chain) {
-            unscannedChain = null;
+        if (unscannedChain != null && unscannedChain != chain && detector.isServingAlone()) {
             detector.cancelEntryAudit();
         }
         detector.handleOwnChain(index, chain);
@@ -386,7 +389,6 @@ public final class ChainVerifier {
                     unscannedChain = replica.getAppliedChain();
                     auditEntries();
                 } else if (!isSurvivorScanRunning) {
-                    unscannedChain = null;
                     isSurvivorScanRunning = true;
                     new SelfCheck(environment, replica.getStore(), replica.getMember(), this::handleSurvivorScan)
                             .startSliceScan(detector.getConfirmedIndex(), detector.getConfirmedChain());
@@ -401,6 +403,8 @@ public final class ChainVerifier {
                 if (requireNonNull(check).isPartial() && fullScanConfirmedIndex != detector.getConfirmedIndex()) {
                     unscannedChain = check.state().getChain();
                     startFullScan();
+                } else {
+                    unscannedChain = null;
                 }
                 auditEntries();
             }

@@ -7,6 +7,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.state.SliceDigests;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * it at a time.
  *
  * <p>Invariant: the slices include every row on which the chain of those entries depends. An entry reads only the partitions that it changes,
- * and a partition lies in one slice. An entry that has changed the chain and no row of a schema's table names no partition, so nothing is skipped then.
+ * and a partition lies in one slice. An entry that has failed or changed the chain, but has changed no row of a schema's table, names no partition,
+ * so nothing is skipped then.
  */
 public final class SliceCheck {
     private final StoreReader snapshot;
@@ -106,7 +108,9 @@ public final class SliceCheck {
     }
 
     private boolean addEntry(EntryChanges changes) {
-        boolean isLocated = changes.chain() == previousChain;
+        // A drifted row can make a write fail, which leaves the chain unchanged.
+        WriteOutcome outcome = changes.outcome();
+        boolean isLocated = changes.chain() == previousChain && (outcome == null || outcome.failure() == null);
         for (RowChange change : changes.rowChanges()) {
             int tableId = RowKeys.getTableId(change.rowKey());
             isLocated |= !InternalTables.isInternal(tableId);

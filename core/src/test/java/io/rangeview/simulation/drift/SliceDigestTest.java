@@ -3,11 +3,13 @@ package io.rangeview.simulation.drift;
 import static io.rangeview.simulation.cluster.ClusterFixtures.findReplica;
 import static io.rangeview.simulation.cluster.ClusterFixtures.isSuccessful;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
+import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.RowOperation;
@@ -28,7 +30,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scrub gives a large table its slice digests, and two of three replicas then die before their chains have confirmed a write. */
 final class SliceDigestTest {
@@ -42,13 +49,24 @@ final class SliceDigestTest {
     /** A table then needs 16 KiB for slices, which have at least 256 bytes. */
     private static final int CHUNK_DIVISOR = 1024;
 
-    private final ShipmentCluster cluster = new ShipmentCluster(
-            1,
-            new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, 5, ReplicaLayout.TWO_WITNESSES),
-            NodeOptions.DEFAULT,
-            ShipmentCluster.LARGE_LOG_OPTIONS);
-    private final Machine leader = findReplica(cluster, 0, 0);
-    private final Machine survivor = findReplica(cluster, 0, 2);
+    /** Marks a test whose cluster has nodes for replacement replicas. */
+    private static final String SPARE_NODES = "spare-nodes";
+
+    private ShipmentCluster cluster;
+    private Machine leader;
+    private Machine survivor;
+
+    @BeforeEach
+    void startCluster(TestInfo test) {
+        int nodeCount = test.getTags().contains(SPARE_NODES) ? 7 : 5;
+        cluster = new ShipmentCluster(
+                1,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 1, 1, nodeCount, ReplicaLayout.TWO_WITNESSES),
+                NodeOptions.DEFAULT,
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        leader = findReplica(cluster, 0, 0);
+        survivor = findReplica(cluster, 0, 2);
+    }
 
     @Test
     void survivorServesBeforeItHasReadTheTable() {
@@ -99,6 +117,69 @@ final class SliceDigestTest {
         assertThat(waitUntilServing()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorChecksTheSliceOfAnExpiryDuringItsFullScan(boolean hasDrift) {
+        fillSlices();
+        writeExpiringRow(7, 5);
+        if (hasDrift) {
+            deleteStoredRow(7);
+        }
+        writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
+        assertThat(waitUntilServing()).isTrue();
+        assertThat(cluster.getCounter(survivor, Counter.EXPIRED_ROWS)).isZero();
+
+        cluster.waitUntil("the row expires", () -> cluster.getCounter(survivor, Counter.EXPIRED_ROWS) > 0);
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(waitUntilServing()).isEqualTo(!hasDrift);
+    }
+
+    /** Each step of the audit takes a second, so the TTLs put the expiry into each of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void viewGetsNoDeltaOfAnExpiryInADriftedSlice(int ttlSeconds) {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        fillSlices();
+        writeExpiringRow(7, ttlSeconds);
+        deleteStoredRow(7);
+        writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
+        survivor.getProcess().setWorkerDelayNanos(Duration.ofSeconds(1).toNanos());
+        byte[] viewKey = RowKeys.encodeRowKey(
+                ShipmentCluster.DRIVER_VIEW,
+                List.of(Values.encodeInt(1)),
+                List.of(Values.encodeInt(7), Values.encodeInt(STOP_COUNT)));
+
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(cluster.getCounter(survivor, Counter.EXPIRED_ROWS)).isOne();
+        assertThat(survivor.getDisk().getViewStore().get(Family.ROWS, viewKey))
+                .as("stored view row")
+                .isNotNull();
+    }
+
+    @Test
+    @Tag(SPARE_NODES)
+    void survivorRefusesWritesAndServesReadsUntilItsFullScanEnds() {
+        fillSlices();
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        findReplica(cluster, 0, 1).crash();
+        leader.crash();
+        cluster.runFor(Duration.ofSeconds(10));
+        survivor.getProcess().setWorkerDelayNanos(WORKER_DELAY.toNanos());
+
+        // The first write is the first unconfirmed change, and starts the scans.
+        cluster.writeRows(survivor, 1, 2, 10);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(isServing()).isTrue();
+        assertThatThrownBy(() -> cluster.writeRows(survivor, 1, 3, 10)).hasMessageContaining("it has one live replica");
+        assertThat(isServing()).isTrue();
+
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.writeRows(survivor, 1, 4, 10);
+        assertThat(isServing()).isTrue();
+    }
+
     @Test
     void slicesFollowWritesDuringTheirScanAndOutlastARestart() {
         cluster.writeRows(leader, ROW_COUNT, 1, MANIFEST_BYTES);
@@ -146,6 +227,18 @@ final class SliceDigestTest {
         for (Machine machine : cluster.getMachines()) {
             machine.callNode(node -> node.getFaultInjector().setChunkDivisor(divisor));
         }
+    }
+
+    /** Adds a row to partition {@code id}, and waits until the replicas have confirmed it. */
+    private void writeExpiringRow(int id, int ttlSeconds) {
+        RowOperation insert = new RowOperation.Upsert(
+                List.of(Values.encodeInt(STOP_COUNT)),
+                true,
+                List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(1))),
+                List.of(),
+                ttlSeconds);
+        cluster.waitFor(cluster.startWrite(leader, id, List.of(insert)));
+        cluster.runFor(Duration.ofSeconds(1));
     }
 
     private void deleteStoredRow(int id) {
