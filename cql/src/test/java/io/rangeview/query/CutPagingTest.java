@@ -56,6 +56,19 @@ final class CutPagingTest {
                 "SELECT id FROM by_arrival WHERE depot IN (1, 2) AND arrival IN (0, 1)"
             })
     void returnsEachRowOnceWhileRowsCrossEachPageBoundary(String statement) {
+        assertEachRowIsReadOnceWhileRowsCross(statement);
+
+        assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    /** Its snapshots outlast it, for the other token ranges of its client. */
+    @ParameterizedTest
+    @ValueSource(strings = {SCAN, "SELECT id FROM by_arrival"})
+    void tokenRangeReturnsEachRowOnceWhileRowsCrossEachPageBoundary(String scan) {
+        assertEachRowIsReadOnceWhileRowsCross(scan + " WHERE token(depot) > -9223372036854775807");
+    }
+
+    private void assertEachRowIsReadOnceWhileRowsCross(String statement) {
         query = statement;
         do {
             readPage(1);
@@ -63,7 +76,6 @@ final class CutPagingTest {
         } while (pagingState != null);
 
         assertThat(ids).containsExactlyInAnyOrderElementsOf(ALL_IDS);
-        assertThat(fixture.database.getSnapshotCount()).isZero();
     }
 
     @ParameterizedTest(name = "row {0} to depot {1}, lost snapshots: {2}")

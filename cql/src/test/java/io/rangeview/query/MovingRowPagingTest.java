@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several pages of a view whose rows move within their partition. */
 final class MovingRowPagingTest {
@@ -90,6 +91,26 @@ final class MovingRowPagingTest {
                     () -> readPage(query), QueryException.Kind.INVALID, "start again from the first page");
         }
         assertThat(fixture.database.getSnapshotCount()).isZero();
+    }
+
+    /** Its snapshots outlast it, for the other token ranges of its client. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenRangeWithoutALimitReturnsEachRowOnce(boolean expiresSnapshots) {
+        String query = "SELECT id FROM by_eta WHERE token(depot) >= token(0)";
+        List<List<Object>> expectedRows = fixture.selectRows(query);
+        readPage(query);
+        if (!expiresSnapshots) {
+            setEtas(id -> ROW_COUNT - 1 - id);
+        }
+        while (pagingState != null) {
+            if (expiresSnapshots) {
+                expireSnapshots();
+            }
+            readPage(query);
+        }
+
+        assertThat(rows).hasSize(ROW_COUNT).isEqualTo(expectedRows);
     }
 
     private static boolean isScan(String query) {

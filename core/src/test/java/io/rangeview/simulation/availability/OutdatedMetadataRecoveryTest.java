@@ -41,7 +41,9 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.command.StoredSchemas;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -50,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -418,6 +421,90 @@ final class OutdatedMetadataRecoveryTest {
         recoverMetadata(laterMember, firstSurvivor);
 
         assertOnlySuspendedRoles();
+    }
+
+    @Test
+    @Tag(VERSION_7)
+    @ExpectedFailure(message = "[roles of the recovered node]")
+    void removedSurvivorRepeatsRevocationsThatAreLostForFiveSeconds() {
+        Machine outdatedSurvivor = cluster.getMachine(2);
+        Machine removedSurvivor = cluster.getMachine(1);
+        long removedId = removeSurvivorWithMissedDrop(outdatedSurvivor, removedSurvivor);
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        AtomicBoolean hasDroppedReport = new AtomicBoolean();
+        network.setFilter((senderId, _, channel, message) -> {
+            boolean isReport = senderId == removedId
+                    && channel == Channel.METADATA
+                    && new String(message, StandardCharsets.ISO_8859_1).contains("former");
+            hasDroppedReport.compareAndSet(false, isReport);
+            return isReport;
+        });
+
+        removedSurvivor.start();
+        cluster.waitUntil("a revocation report is dropped", hasDroppedReport::get);
+        cluster.runFor(Duration.ofSeconds(5));
+        network.setFilter((_, _, _, _) -> false);
+        waitForEmptyDisk(removedSurvivor, removedId);
+
+        assertThat(outdatedSurvivor.getMetadata().roles())
+                .as("roles of the recovered node")
+                .isEmpty();
+    }
+
+    @Test
+    @Tag(VERSION_7)
+    @ExpectedFailure(message = "[grants after the return of the first survivor]")
+    void returningSurvivorKeepsAGrantThatFollowsTheSecondRecoveryInVersion7() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine secondSurvivor = cluster.getMachine(1);
+        submitCommand(cluster, new MetadataCommand.CreateRole(new Role("former", null, List.of(READ_GRANT), false)));
+        cluster.runFor(Duration.ofSeconds(2));
+        firstSurvivor.getProcess().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        commitCommand(secondSurvivor, new MetadataCommand.RevokePermission("former", READ_GRANT));
+        secondSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, secondSurvivor);
+        startRefusingSurvivor(secondSurvivor);
+        cluster.waitUntil(
+                "the revocation is committed",
+                () -> firstSurvivor.getMetadata().findRole("former").grants().isEmpty());
+        firstSurvivor.getProcess().kill();
+        recoverMetadata(secondSurvivor, firstSurvivor);
+        commitCommand(secondSurvivor, new MetadataCommand.GrantPermission("former", READ_GRANT));
+
+        firstSurvivor.start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(listEffectiveRoles(firstSurvivor).getFirst().grants())
+                .as("grants after the return of the first survivor")
+                .containsExactly(READ_GRANT);
+    }
+
+    @Test
+    @Tag(VERSION_7)
+    @ExpectedFailure(message = "[roles after the second recovery]")
+    void secondRecoveryOnALaterMemberKeepsACommittedMissedDrop() {
+        Machine firstSurvivor = cluster.getMachine(2);
+        Machine currentSurvivor = cluster.getMachine(1);
+        dropRoleUnseenBy(firstSurvivor, currentSurvivor);
+        currentSurvivor.getProcess().kill();
+        recoverMetadata(firstSurvivor, currentSurvivor);
+        Machine laterMember = cluster.getCluster().addMachine();
+        laterMember.start();
+        cluster.getCluster().addMachine().start();
+        cluster.runFor(Duration.ofSeconds(10));
+        laterMember.getProcess().kill();
+        startRefusingSurvivor(currentSurvivor);
+        currentSurvivor.retire();
+        cluster.waitUntil(
+                "the drop is committed",
+                () -> firstSurvivor.getMetadata().roles().isEmpty());
+
+        recoverMetadata(laterMember, firstSurvivor);
+
+        assertThat(listEffectiveRoles(firstSurvivor))
+                .as("roles after the second recovery")
+                .isEmpty();
     }
 
     private void startRefusingSurvivor(Machine survivor) {

@@ -23,6 +23,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.PartitionEditor;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.state.RangeState;
@@ -227,6 +228,33 @@ class BatchApplierTest {
                         WriteTimestamp.NONE, update(0, DEPOT, "a"), update(1, DEPOT, "a"), update(2, DEPOT, "a")))
                 .hasMessageContaining("the rows that one write updates");
         assertThat(range.readValue(0, DEPOT)).isNull();
+    }
+
+    @Test
+    void refusesDisjointRangeDeletesThatMakeTheHeaderTooLargeInFormat7() {
+        RowOperation[] deletes = IntStream.range(0, 100)
+                .mapToObj(stop -> KeyRange.ofPrefix(Arrays.copyOf(TestRange.getRowKey(stop), 60_000)))
+                .map(RowOperation.DeleteRange::new)
+                .toArray(RowOperation[]::new);
+
+        assertThat(writeInFormat7(deletes)).hasMessageContaining("bounds of the range deletes");
+    }
+
+    @Test
+    void refusesDisjointRangeDeleteAboveTheTombstoneLimitInFormat7() {
+        RowOperation[] deletes = IntStream.range(0, 10_000)
+                .mapToObj(stop -> TestRange.deleteStops(stop, stop + 1))
+                .toArray(RowOperation[]::new);
+        assertThat(writeInFormat7(deletes)).isNull();
+
+        assertThat(writeInFormat7(TestRange.deleteStops(-2, -1))).hasMessageContaining("range deletes");
+        assertThat(writeInFormat7(TestRange.deleteStops(0, 10_000))).isNull();
+    }
+
+    private RequestException writeInFormat7(RowOperation... operations) {
+        byte[] command = range.encodeWrite(WriteTimestamp.NONE, operations);
+        EntryFormat.FORMAT_7.writeFormat(command);
+        return range.apply(command).getFirst().failure();
     }
 
     @Test
