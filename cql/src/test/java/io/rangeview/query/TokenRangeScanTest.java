@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.query.api.ClientState;
 import io.rangeview.query.api.QueryOptions;
 import io.rangeview.query.api.QueryResult;
+import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,24 @@ final class TokenRangeScanTest {
             assertThat(values).containsExactlyInAnyOrderElementsOf(ALL_IDS);
         }
         assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "[ids of the second complete scan]")
+    void scansAfterAnUnfinishedOneReturnEachRowOnceOrWarn() {
+        readQuarter("id FROM by_depot", 2, 100);
+        for (int scanIndex = 0; scanIndex < 2; scanIndex++) {
+            values.clear();
+            warnings.clear();
+            for (int quarter = 0; quarter < 4; quarter++) {
+                readQuarter("id FROM by_depot", quarter, 100);
+                moveAllRows();
+            }
+        }
+
+        if (warnings.isEmpty()) {
+            assertThat(values).as("ids of the second complete scan").containsExactlyInAnyOrderElementsOf(ALL_IDS);
+        }
     }
 
     @Test
