@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** One running node without its client interfaces. It is an ordinary object, so one JVM can run many. Thread-safe. */
@@ -87,10 +88,11 @@ public final class Node {
                 .anyMatch(replica -> replica.getVerifier().hasUnresolvedMismatch());
     }
 
-    /** Returns the Raft groups of the base replicas. Only the single-threaded simulation may call this. */
-    public List<RaftGroup> listReplicaGroups() {
+    /** Returns the Raft groups of the base replicas whose range satisfies {@code rangeFilter}. Only the single-threaded simulation may call this. */
+    public List<RaftGroup> listReplicaGroups(IntPredicate rangeFilter) {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicas().listMembers().stream())
+                .filter(member -> rangeFilter.test(member.getKeyspace().range()))
                 .map(RangeMember::getRaftGroup)
                 .toList();
     }

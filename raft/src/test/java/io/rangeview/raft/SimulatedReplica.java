@@ -334,9 +334,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
             group.checker.checkLeaderCompleteness(node.getTerm(), node.getCommitIndex());
         }
         isDiskProven |= group.areProofsEnabled && node.isDurablyVerified();
-        if (node.isLeader() || !group.isFencingEnabled) {
-            group.checker.recordCommitIndex(node.getCommitIndex());
-        }
+        group.checker.recordCommitIndex(node.getLeaderCommitIndex());
         if (node.getLeaderCommitIndex() < node.getCommitIndex()) {
             group.checker.checkFencedCommit(
                     node.findLastPositionAtMost(new LogPosition(node.getCommitIndex(), node.getTerm())));
@@ -358,7 +356,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
 
     /** A learner acknowledges its log's base without that entry. No client still waits for so old an entry. */
     private boolean isUpToLogBase(long index) {
-        return group.replicas.stream().anyMatch(replica -> replica.logBaseIndex == index);
+        return group.replicas.stream().anyMatch(replica -> replica.logBaseIndex == index && replica.lacksSnapshot());
     }
 
     private void applyCommittedEntries() {

@@ -231,7 +231,12 @@ public final class Machine {
     }
 
     boolean hasGroup(Predicate<RaftGroup> filter) {
-        return isRunning() && node.listReplicaGroups().stream().anyMatch(filter);
+        return isRunning() && node.listReplicaGroups(_ -> true).stream().anyMatch(filter);
+    }
+
+    boolean isFencedSurvivor(int range) {
+        return isRunning()
+                && node.listReplicaGroups(other -> other == range).stream().anyMatch(RaftGroup::isFencedSurvivor);
     }
 
     boolean isSkipInjected() {

@@ -3,7 +3,6 @@ package io.rangeview.simulation.cluster;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.message.RangeRequest;
-import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.Reply;
 import io.rangeview.request.WriteKind;
 import io.rangeview.runtime.ShardRuntime;
@@ -142,7 +141,7 @@ public final class SendOrderChecker {
     }
 
     private void recordReport(long senderId, long recipientId, ChainReport report) {
-        if (report.kind() == ChainReport.Kind.CHECK && isFencedSurvivor(senderId)) {
+        if (report.kind() == ChainReport.Kind.CHECK && isFencedSurvivor(senderId, report.range())) {
             uncheckedRanges.set(report.range());
         }
         if (Integer.valueOf(report.range()).equals(rangesByChain.get(report.chain()))) {
@@ -167,15 +166,14 @@ public final class SendOrderChecker {
         }
         frameCheckCount++;
         long reportedIndex = reportedIndexes.getOrDefault(new Replica(sourceId, range), 0L);
-        if (position.cursor() > reportedIndex && !isFencedSurvivor(sourceId)) {
+        if (position.cursor() > reportedIndex && !isFencedSurvivor(sourceId, range)) {
             throw new AssertionError("node " + sourceId + " has sent rows up to index " + position.cursor()
                     + " of range " + range + ", but has been sent chains only up to index " + reportedIndex);
         }
     }
 
-    private boolean isFencedSurvivor(long nodeId) {
+    private boolean isFencedSurvivor(long nodeId, int range) {
         return cluster.getMachines().stream()
-                .anyMatch(machine ->
-                        machine.getDisk().getNodeId() == nodeId && machine.hasGroup(RaftGroup::isFencedSurvivor));
+                .anyMatch(machine -> machine.getDisk().getNodeId() == nodeId && machine.isFencedSurvivor(range));
     }
 }
