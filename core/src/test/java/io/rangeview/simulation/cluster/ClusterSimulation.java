@@ -65,6 +65,7 @@ final class ClusterSimulation {
     private final @Nullable ExpiryClients expiryClients;
     private final @Nullable CutClient cutClient;
     private int chunkDivisor;
+    private boolean startsWithSurvivor;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -205,6 +206,11 @@ final class ClusterSimulation {
         pagingClient.start();
     }
 
+    /** Selects {@link FaultSchedule#startWithSurvivor}. The replay command of a failure does not. */
+    void enableInitialSurvivor() {
+        startsWithSurvivor = true;
+    }
+
     private void runFaults() {
         if (scenario.isFullyAvailable()) {
             clients.requireAvailability(listTableIds());
@@ -212,7 +218,11 @@ final class ClusterSimulation {
             clients.requireReadAvailability(listTableIds());
         }
         FaultSchedule faults = new FaultSchedule(cluster, scenario);
-        faults.start();
+        if (startsWithSurvivor) {
+            faults.startWithSurvivor(scenario);
+        } else {
+            faults.start();
+        }
         MemoryChecker.runAndCheckSums(cluster, FAULT_DURATION);
         faults.stop();
         // Longer than the delay of any fault that is still to come, such as the return of an old disk.

@@ -138,27 +138,26 @@ final class ClusterSimulationTest {
     @ParameterizedTest
     @EnumSource(names = {"SHIPMENTS", "TRANSACTIONS", "STREAM", "INDEXES", "EXPIRIES"})
     void fencedSurvivorsKeepEveryPromise(Workload workload) {
-        long survivorCount = 0;
-        for (long seed = 0; seed < 3; seed++) {
-            ClusterSimulation simulation = new ClusterSimulation(Scenario.FENCED_SURVIVORS, workload, seed);
-            simulation.run();
-            survivorCount += simulation.getCluster().getEventCounts().getOrDefault("fenced_survivor", 0L);
-        }
-
-        assertThat(survivorCount).isPositive();
+        runSurvivorScenario(Scenario.FENCED_SURVIVORS, workload, "fenced_survivor");
     }
 
     @ParameterizedTest
     @EnumSource(names = {"LEDGER", "TRANSACTIONS"})
     void replacementLogsKeepEveryPromise(Workload workload) {
-        long replacementCount = 0;
-        for (long seed = 0; seed < 3; seed++) {
-            ClusterSimulation simulation = new ClusterSimulation(Scenario.REPLACEMENT_LOGS, workload, seed);
-            simulation.run();
-            replacementCount += simulation.getCluster().getEventCounts().getOrDefault("logging_replacement", 0L);
-        }
+        runSurvivorScenario(Scenario.REPLACEMENT_LOGS, workload, "logging_replacement");
+    }
 
-        assertThat(replacementCount).isPositive();
+    /** Runs three seeds with only random faults, and one that must reach {@code eventName} before those start. */
+    private static void runSurvivorScenario(Scenario scenario, Workload workload, String eventName) {
+        for (long seed = 0; seed < 3; seed++) {
+            new ClusterSimulation(scenario, workload, seed).run();
+        }
+        ClusterSimulation simulation = new ClusterSimulation(scenario, workload, 0);
+        simulation.enableInitialSurvivor();
+
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts()).containsKey(eventName);
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Causes random overlapping faults. Each ends by itself, some only after the views' staleness bound. */
@@ -69,6 +70,54 @@ final class FaultSchedule {
                 }
                 start();
             }
+        });
+    }
+
+    /**
+     * As {@link #start}, but first fails voters of range 0 until it has a fenced survivor or, for {@link Scenario#REPLACEMENT_LOGS}, a logging
+     * replacement. Random faults reach those states only in some seeds, because they may hit nodes that share no range.
+     */
+    void startWithSurvivor(Scenario scenario) {
+        List<Machine> voters = cluster.getLatestMetadata().ranges().getFirst().getVoters().stream()
+                .flatMap(nodeId -> cluster.getMachines().stream()
+                        .filter(machine -> machine.getDisk().getNodeId() == nodeId))
+                .toList();
+        activeFaultCount++;
+        if (scenario == Scenario.REPLACEMENT_LOGS) {
+            replicaFaults.destroyTwoNodes(voters.subList(0, 2));
+            cluster.getOperatorStalls().recordFault(Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS, 0);
+            network.setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+            startAfterEvent(
+                    "logging_replacement",
+                    RaftGroup::hasLoggingReplacement,
+                    () -> network.setFilter((_, _, _, _) -> false));
+            return;
+        }
+        List<Machine> stopped = voters.subList(2, 2 + voters.size() / 2);
+        Machine failed = voters.get(random.nextInt(2));
+        cluster.logEvent("stop " + stopped + ", and then fail " + failed);
+        cluster.getOperatorStalls().recordFault(Fault.FAILURE_DURING_RESTART, MAX_DURATION_NANOS);
+        stopped.forEach(Machine::stopWhenSafe);
+        simulator.schedule(6000 * MILLISECOND, () -> {
+            failed.crash();
+            stopped.forEach(Machine::crash);
+            stopped.forEach(Machine::start);
+            startAfterEvent("fenced_survivor", RaftGroup::isFencedSurvivor, failed::start);
+        });
+    }
+
+    /** Polls until a group satisfies {@code filter}. It then counts {@code eventName}, starts the random faults, and runs {@code recovery} 5 s later. */
+    private void startAfterEvent(String eventName, Predicate<RaftGroup> filter, Runnable recovery) {
+        if (cluster.getMachines().stream().anyMatch(machine -> machine.hasGroup(filter))) {
+            cluster.countEvent(eventName);
+            start();
+        } else if (!isStopped) {
+            simulator.schedule(250 * MILLISECOND, () -> startAfterEvent(eventName, filter, recovery));
+            return;
+        }
+        simulator.schedule(5000 * MILLISECOND, () -> {
+            activeFaultCount--;
+            recovery.run();
         });
     }
 

@@ -65,7 +65,10 @@ final class ReplicaFaults {
     }
 
     void destroyTwoNodes(Machine first) {
-        List<Machine> machines = drawPair(first);
+        destroyTwoNodes(drawPair(first));
+    }
+
+    void destroyTwoNodes(List<Machine> machines) {
         if (beginDoubleLoss("destroy " + machines)) {
             destroyMachines(machines);
         }
