@@ -29,3 +29,6 @@ Updates that add a later TTL to a row which already has an earlier one earn noth
 
 On three real nodes with one busy core each, at 60% of the insert peak, the lag was 0 to 4 s, and removals equalled the accepted inserts. But inserts and removals together saturated the cores, so a quarter of the inserts
 were refused: the nodes removed 0.75 of the offered rows, against 0.10 in the first test, which had four cores. Applying the steps took 10 to 11% of the CPU time, and applying the inserts 16 to 18%.
+
+On four cores of a machine that also ran another cluster, the share was 0.80: the nodes accepted 10,235 of 12,800 inserts/s. **The target of 0.9 is missed.** It needs cheaper writes or removals, because the peak is measured
+in 30 s without any removal.

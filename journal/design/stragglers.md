@@ -57,3 +57,28 @@ Two attempts failed, on one seed each:
 - Starting such a catch-up at the next slot. The tail was 12 s, and the short timeouts alone gave 5 s, as they did with it.
 
 A slow receiver remains: with 15 nodes it was last by 20 s. Only the planner can avoid that, by choosing another target.
+
+## On real processes
+
+**The targets are missed.** Each figure is one run of f0776d98 or a slightly later build, on a virtual machine of 32 cores. Release 0.5.0 was not run beside it, so no change's own gain was measured here.
+
+Six unpinned nodes took 6,000 writes/s on 400,000 rows. One then got a quota of 0.54 cores, which was 40% of its use.
+
+| | Control | Beside the slow node | Target |
+| --- | --- | --- | --- |
+| Repair and build, with the commands' start | 7 s | **39 s** | 21 s |
+| Of which the repair | 3.3 s | 33.5 s | |
+| Failed requests | | **0.22%** | 0.01% |
+
+The slow node reported `write_lag` for at least 12 s, and scanned about 15 MiB/s meanwhile. Its budget then rose to 1,261 MiB/s, and it scanned 1 GiB in 4 s. Whether that burst or its clients' own load failed the
+requests is unknown. The next step is a steady share of a straggler's CPU time instead of pauses and bursts, and to move its clients.
+
+Six nodes on 12 cores held 1,000,000 `projected` rows. Another cluster shared the disk, and the host took 6% of the machine's CPU time.
+
+| | Result | Target |
+| --- | --- | --- |
+| Build without clients | 3.6 to 3.9 s, or about **270,000 rows/s**, with 39 µs of CPU time a row | 900,000 |
+| Build at 15,000 writes/s | About 15 s, with no failed request. Write p99 was 44 ms in the median second, and **81 ms** in the worst | 50 ms |
+
+The idle build waits for no budget. Its copy took 2.2 s on saturated cores, and the flushes and compactions 1.5 s more. The profile is flat: the scan has 26%, the event loop 25%, the write buffer 15%, flushes 12% and the JIT compiler 17%.
+One scan for all three slots would save at most 18%, so the target needs sorted files that bypass the write buffer.
