@@ -183,6 +183,7 @@ describes today's.
 - [Checks that were loosened up to 0.4.0](design/restored-checks.md)
 - [Leads that needed no change to the code](design/reviewed-leads.md)
 - [Review of the data path](design/review-findings.md)
+- [A review of the tests that changed after 0.5.0](design/changed-tests-review.md)
 
 ## Bugs
 
