@@ -80,7 +80,7 @@ final class RemoveNodeCommandTest {
                 id, address, adminPort, "site", "rack", "machine", "ACTIVE", true, false, 1, 0, 0, 0, 0, null, null);
     }
 
-    private static ClusterStatus createStatus(NodeSummary... nodes) {
+    static ClusterStatus createStatus(NodeSummary... nodes) {
         return new ClusterStatus(
                 false,
                 List.of(),

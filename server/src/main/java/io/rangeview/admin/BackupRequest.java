@@ -53,6 +53,11 @@ public record BackupRequest(
     }
 
     public BackupRequest withTime(Instant time) {
+        return withTime(time.toString());
+    }
+
+    /** {@code time} is in ISO 8601, or {@link #LATEST_TIME}. */
+    public BackupRequest withTime(String time) {
         return new BackupRequest(
                 location,
                 backup,
@@ -60,7 +65,7 @@ public record BackupRequest(
                 targetTable,
                 skipViews,
                 verifyOnly,
-                time.toString(),
+                time,
                 continuous,
                 keepSeconds,
                 newLocation);

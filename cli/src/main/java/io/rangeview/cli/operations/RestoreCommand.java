@@ -103,7 +103,11 @@ public final class RestoreCommand extends BackupJobCommand {
                 targetTable == null ? null : targetTable.toString(),
                 skipsViews,
                 isVerifyOnly);
-        return client.startRestore(time == null ? request : request.withTime(time));
+        if (time != null) {
+            return client.startRestore(request.withTime(time));
+        }
+        // A node of release 0.5.0 must refuse an explicit latest time, and not restore only the backup.
+        return client.startRestore(timeText == null ? request : request.withTime(BackupRequest.LATEST_TIME));
     }
 
     /** Also accepts the output of {@code date --rfc-3339} and {@code date -Ins}. */
