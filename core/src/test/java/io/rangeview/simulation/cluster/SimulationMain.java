@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +36,8 @@ final class SimulationMain {
     private final LongAdder failedRequestCount = new LongAdder();
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
     private final Map<OperatorStalls.Kind, Long> stallCounts = new ConcurrentSkipListMap<>();
+
+    record Selection(Scenario scenario, Workload workload) {}
 
     private SimulationMain() {}
 
@@ -72,7 +75,17 @@ final class SimulationMain {
         }
     }
 
-    /** Runs each seed with one pair of {@code scenarios} and {@code workloads}, in turn, and returns whether all passed. */
+    /**
+     * Draws the scenario and workload of {@code seed}. {@link ClusterSimulation} derives its modes from the seed's remainders, so a remainder by
+     * the size of either list would tie each element to one mode whenever the divisors share a factor.
+     */
+    static Selection selectRun(List<Scenario> scenarios, List<Workload> workloads, long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        return new Selection(
+                scenarios.get(random.nextInt(scenarios.size())), workloads.get(random.nextInt(workloads.size())));
+    }
+
+    /** Runs each seed with one pair of {@code scenarios} and {@code workloads}, and returns whether all passed. */
     private boolean runSeeds(List<Scenario> scenarios, List<Workload> workloads, Map<String, String> options) {
         AtomicLong nextSeed = new AtomicLong(Long.parseLong(options.getOrDefault("--first-seed", "0")));
         long endSeed = nextSeed.get() + Long.parseLong(options.getOrDefault("--count", "100"));
@@ -82,8 +95,8 @@ final class SimulationMain {
             for (int thread = 0; thread < threadCount; thread++) {
                 executor.execute(() -> {
                     for (long seed = nextSeed.getAndIncrement(); seed < endSeed; seed = nextSeed.getAndIncrement()) {
-                        Workload workload = workloads.get(Math.floorMod(seed / scenarios.size(), workloads.size()));
-                        runSeed(scenarios.get(Math.floorMod(seed, scenarios.size())), workload, seed);
+                        Selection selection = selectRun(scenarios, workloads, seed);
+                        runSeed(selection.scenario(), selection.workload(), seed);
                     }
                 });
             }
