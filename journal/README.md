@@ -177,6 +177,7 @@ describes today's.
 - [The benchmark's record and checker](design/benchmark-checker.md)
 - [Fault testing on real processes](design/chaos.md)
 - [Runs of the fault tests](design/fault-test-runs.md)
+- [An independent check of the rules for two failures](design/two-failure-checks.md)
 - [Runs of 30 minutes, and Cassandra under a memory limit](design/long-runs.md)
 - [Faults on separate machines](design/real-machine-faults.md)
 - [Weakened checks outside the simulation](design/weakened-checks-on-processes.md)
