@@ -181,6 +181,7 @@ describes today's.
 - [Runs of 30 minutes, and Cassandra under a memory limit](design/long-runs.md)
 - [Faults on separate machines](design/real-machine-faults.md)
 - [Weakened checks outside the simulation](design/weakened-checks-on-processes.md)
+- [A check of the upgrade to 0.6.0 and of its fixes](design/upgrade-and-fix-check-0.6.md)
 - [Checks that were loosened up to 0.4.0](design/restored-checks.md)
 - [Leads that needed no change to the code](design/reviewed-leads.md)
 - [Review of the data path](design/review-findings.md)
