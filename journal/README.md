@@ -94,6 +94,7 @@ describes today's.
 - [Row layout on RocksDB](design/row-layout.md)
 - [A write buffer in front of RocksDB](design/write-buffer.md)
 - [One memory layer for writes and cached rows](design/resident-store.md)
+- [A trial of the resident store on real processes](design/resident-store-trial.md)
 - [Blob files](design/blob-files.md)
 - [Queued reads of blocks](design/block-reads.md)
 - [The disk tier below the memory layer](design/disk-tiers.md)
