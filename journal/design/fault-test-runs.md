@@ -315,3 +315,18 @@ On 6ed298b2, `scripts/simulate --count 4000` had no loss or wrong answer, and tw
 
 - `drift` 3671, workload `archive`: a returned replica copied one snapshot after another, each in 13 to 21 s, and never reached the log. That seed divides chunk sizes by 1,468. It is [fixed](../bugs/membership/endless-snapshots.md).
 - `mixed_layouts` 2266, workload `stream`: five replicas were requested 50 ms after one of five nodes was destroyed. No spare node could take its share, and the simulated operator added none. That request is now [refused](five-replicas.md#a-change-beside-a-dead-node).
+
+## 1,050 seeds before 0.6.0
+
+Seeds 10,101,000 to 10,102,049 ran on the code of 1b78fb74, each with the scenario and workload that 13faf889 draws. They cover all 35 scenarios, all 10 workloads and 337 of their 350 pairs.
+On 13faf889, `scripts/simulate --first-seed 10101000 --count 1050` selects the same runs. Four cores had half an hour, so this is a small sample.
+
+| Passed | Acknowledged writes | Checked reads | Losses or wrong answers | Stalls with a documented cause | Other stalls |
+| --- | --- | --- | --- | --- | --- |
+| 1,049 | 2,226,268 | 2,436,720 | 0 | 103 in 51 runs: 54 `recover-range`, 49 `confirm-disks` | 1 |
+
+- `scripts/simulate --scenario two_lost_disks --seed 10101103 --workload transactions`: [two matching replicas of five refuse every snapshot](../bugs/drift/matching-sources-refuse-snapshots.md). It is open, and 0.5.0 has it too.
+- `scripts/simulate --scenario view_lag --seed 51 --workload ledger` had failed in `SendOrderChecker` on a branch without c24bbf6d. The checker was wrong: the frame's source was a fenced survivor that had passed
+  its audit 23 ms earlier, and serves without a match. With only that commit's exemption added, the run passes. It also passes on 1b78fb74, with another schedule.
+- **A gap in the sweep.** The seed's remainder selected the scenario, and also the inline urgencies (modulo 7) and the range files (modulo 5). Once there were 35 scenarios, a sweep ran each in only one of those six combinations:
+  `drift` and `disk_loss` never applied inline. Since 13faf889 the scenario and workload are drawn. `SimulationMainTest` fails with the old selection.
