@@ -139,6 +139,7 @@ describes today's.
 - [Where the main job's time goes](design/main-job-profile.md)
 - [The main job on 60 machines](design/sixty-machines.md)
 - [Release 0.5.0 beyond memory](design/data-path-baseline.md)
+- [Why the cheaper editor saved no CPU time](design/data-path-stage-1-profile.md)
 - [The baseline](design/baseline.md)
 - [Speed of the write path](design/speed.md)
 - [The write figures before release 0.1.0](design/speed-before-0.1.0.md)
