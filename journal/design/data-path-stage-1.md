@@ -120,10 +120,13 @@ The new build opened 0.5.0's data, and was healthy after 5 s. No run of 0.5.0 fo
 
 ## Two suspected regressions
 
-Neither has been reproduced on purpose or explained. Both appeared within a minute of the load.
+Neither is explained. Both appeared within a minute of the load.
 
 1. **Nodes of one core stall at a rate that 0.5.0 holds.** They exceeded the limits in three of three runs, worst on the uncontended host, and refused writes with over a third of their CPU time idle on average.
-   The higher median is the [known price](pacing-by-load.md#decision) of full pacing on one CPU, but a p99 of half a second is not. Compare the builds alone on the machine, after 35 and after 120 s of warm-up, and with `SINGLE_CPU_FULLY_PACED_BUSY_SHARE` raised.
+   The higher median is the [known price](pacing-by-load.md#decision) of full pacing on one CPU, but a p99 of half a second is not.
+   A later run on a busy machine had three such clusters side by side, and three windows of 15 s from 35 s after the load on. The write p99 was 34, 21 and 13 ms for 0.5.0, and **679**, 15 and 16 for the new build.
+   With `SINGLE_CPU_FULLY_PACED_BUSY_SHARE` at 0.9 it was **534**, 14 and 14, so that constant is not the cause. Each new cluster stalled once, about a minute after its start, and most refusals named lagging view replicas.
+   The first flush by age falls into that time, which is only a guess. In the last two windows a write took 538 and 521 µs in 0.5.0, 413 and 429 in the new build, and 513 and 508 with the raised constant.
 2. **With two shards on a contended host, the peak was 28 and 42% below 0.5.0's,** with a quarter of the cores idle and a write p99 over 400 ms. The same nodes took 60,000 writes/s ten seconds later. The uncontended pair does not show it.
 
 ## What each change gained, and what stands in the way
