@@ -17,6 +17,7 @@ import io.rangeview.bench.report.ReportFormatter;
 import io.rangeview.bench.report.ReportMerger;
 import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
+import io.rangeview.bench.report.ThreadCpuMeter;
 import io.rangeview.bench.report.TimelineFile;
 import io.rangeview.bench.workload.NiloWorkload;
 import io.rangeview.bench.workload.RecordFile;
@@ -213,11 +214,12 @@ public final class Benchmark {
         StatisticsWindow throughputWindow = workload.openStatisticsWindow();
         StatisticsWindow latencyWindow = workload.openStatisticsWindow();
         CpuMeter serverMeter = new CpuMeter(servers);
+        ThreadCpuMeter threadMeter = new ThreadCpuMeter(servers);
         CpuMeter clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
         takeDiskUsage();
         List<Minute> minutes = observePhase("measure", duration);
         Statistics throughput = throughputWindow.takeStatistics();
-        CpuUsage serverCpu = serverMeter.takeUsage(throughput);
+        CpuUsage serverCpu = serverMeter.takeUsage(throughput, threadMeter.measureTimes());
         CpuUsage clientCpu = clientMeter.takeUsage(throughput);
         DiskUsage diskUsage = takeDiskUsage();
         // Asked under load, because a replica that cannot keep up catches up once the load ends.

@@ -25,11 +25,16 @@ public final class CpuMeter {
     /** Returns the usage since the last call or the start, or null if there is no process or one has exited. */
     @Nullable
     public CpuUsage takeUsage(Statistics statistics) {
-        Duration cpuTime = takeCpuTime();
-        return cpuTime == null ? null : CpuUsage.of(cpuTime.toNanos() / 1e9, statistics);
+        return takeUsage(statistics, List.of());
     }
 
-    /** As {@link #takeUsage}, but returns only the CPU time. */
+    /** As {@link #takeUsage(Statistics)}, with the times of the processes' {@code threads} in the same interval. */
+    public @Nullable CpuUsage takeUsage(Statistics statistics, List<ThreadCpuTime> threads) {
+        Duration cpuTime = takeCpuTime();
+        return cpuTime == null ? null : CpuUsage.of(cpuTime.toNanos() / 1e9, threads, statistics);
+    }
+
+    /** As {@link #takeUsage(Statistics)}, but returns only the CPU time. */
     public @Nullable Duration takeCpuTime() {
         Duration previousCpuTime = startCpuTime;
         startCpuTime = readCpuTime();

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats results as text and as JSON. */
@@ -133,6 +134,7 @@ public final class ReportFormatter {
                         statistics.checkedRowCount()));
         appendErrors(statistics);
         appendCpuUsage("server CPU", measurement.serverCpu());
+        appendThreadTimes(measurement.serverCpu());
         appendCpuUsage("client CPU", measurement.clientCpu());
         appendDiskUsage(measurement.diskUsage(), statistics);
         appendMinutes(measurement.minutes());
@@ -214,6 +216,24 @@ public final class ReportFormatter {
                             usage.writesPerCoreSecond(),
                             usage.coresUsed()));
         }
+    }
+
+    private void appendThreadTimes(@Nullable CpuUsage usage) {
+        if (usage == null || usage.threads().isEmpty()) {
+            return;
+        }
+        double microsPerCpuSecond = usage.microsPerWrite() / usage.cpuSeconds();
+        appendLine(
+                "by thread",
+                usage.threads().stream()
+                        .filter(thread -> thread.cpuSeconds() >= usage.cpuSeconds() / 100)
+                        .map(thread -> String.format(
+                                Locale.ROOT,
+                                "%s %.1f (%.1f)",
+                                thread.name(),
+                                thread.cpuSeconds() * microsPerCpuSecond,
+                                thread.kernelSeconds() * microsPerCpuSecond))
+                        .collect(Collectors.joining(", ", "", " us (kernel)")));
     }
 
     private void appendDiskUsage(@Nullable DiskUsage usage, Statistics statistics) {

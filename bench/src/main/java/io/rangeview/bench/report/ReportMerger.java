@@ -106,11 +106,15 @@ public final class ReportMerger {
 
     private static @Nullable CpuUsage addCpuUsages(
             @Nullable CpuUsage left, @Nullable CpuUsage right, Statistics statistics) {
-        if (left == null && right == null) {
+        List<CpuUsage> usages =
+                Stream.concat(Stream.ofNullable(left), Stream.ofNullable(right)).toList();
+        if (usages.isEmpty()) {
             return null;
         }
-        double cpuSeconds = (left == null ? 0 : left.cpuSeconds()) + (right == null ? 0 : right.cpuSeconds());
-        return CpuUsage.of(cpuSeconds, statistics);
+        return CpuUsage.of(
+                usages.stream().mapToDouble(CpuUsage::cpuSeconds).sum(),
+                ThreadCpuTime.sumByName(usages.stream().flatMap(usage -> usage.threads().stream())),
+                statistics);
     }
 
     private static @Nullable DiskUsage addDiskUsages(@Nullable DiskUsage left, @Nullable DiskUsage right) {
