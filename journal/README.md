@@ -133,6 +133,7 @@ describes today's.
 - [How a node's threads share two CPUs](design/cpu-sharing.md)
 - [The cost of a hot row, and of pages in protocol version 5](design/hot-rows-and-pages.md)
 - [Less inlining by default](design/compiler-inlining.md)
+- [JVM options do not lower the cost of a write](design/jvm-options.md)
 
 ### Speed and scale
 
