@@ -35,9 +35,6 @@ public final class RetainedSnapshots {
 
     private static final int INITIAL_NARROWING_COUNT = 2;
 
-    /** Narrowings that each finish so often between two sweeps are limited by the CPU, so more of them would only delay the writes. */
-    private static final int FAST_NARROWINGS_PER_SWEEP = 10;
-
     static final long MAX_PAGING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -63,10 +60,6 @@ public final class RetainedSnapshots {
     private final Queue<RetainedSnapshot> narrowingQueue = new ArrayDeque<>();
 
     private int runningNarrowingCount;
-
-    /** Since the last sweep. */
-    private int finishedNarrowingCount;
-
     private boolean isSweepScheduled;
 
     private static final class RetainedSnapshot {
@@ -252,12 +245,8 @@ public final class RetainedSnapshots {
             }
         }
         // Writes share the workers, so few narrowings run at once. A backlog pins memory outside any budget, so each
-        // sweep doubles their number while they are slow.
-        boolean areNarrowingsSlow = finishedNarrowingCount < runningNarrowingCount * FAST_NARROWINGS_PER_SWEEP;
-        int addedCount = Math.max(
-                INITIAL_NARROWING_COUNT - runningNarrowingCount, areNarrowingsSlow ? runningNarrowingCount : 0);
-        finishedNarrowingCount = 0;
-        for (int count = 0; count < addedCount; count++) {
+        // sweep doubles their number.
+        for (int count = Math.max(INITIAL_NARROWING_COUNT, runningNarrowingCount); count > 0; count--) {
             narrowNextSnapshot();
         }
         isSweepScheduled = false;
@@ -292,7 +281,6 @@ public final class RetainedSnapshots {
                                 releaseSnapshot(retained.id);
                             }
                             runningNarrowingCount--;
-                            finishedNarrowingCount++;
                             narrowNextSnapshot();
                         });
     }

@@ -21,7 +21,10 @@ import java.util.function.Supplier;
  */
 final class BuildCheckpointer {
     private static final long BUILD_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
-    /** Bounds how much a restarted node has to catch up. */
+    /**
+     * Bounds how much a restarted node has to catch up. It counts from the store's last flush of any cause: a second flush soon after the first
+     * would make all retained snapshots obsolete at once. See journal/bugs/stall-after-two-view-flushes.md.
+     */
     private static final long IDLE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** Tasks that end within this time share one pass over the groups. */
@@ -36,6 +39,7 @@ final class BuildCheckpointer {
     private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
     private List<Runnable> flushCallbacks = new ArrayList<>();
     private long lastFlushNanos;
+    private long nextFlushNumber;
     private boolean hasNewProgress;
     private boolean isFlushing;
 
@@ -62,6 +66,7 @@ final class BuildCheckpointer {
         this.writer = writer;
         this.flusher = new StoreFlusher(runtime, store);
         this.lastFlushNanos = runtime.getNowNanos();
+        this.nextFlushNumber = store.getNextFlushNumber();
     }
 
     void recordProgress() {
@@ -90,6 +95,10 @@ final class BuildCheckpointer {
             return;
         }
         long nowNanos = runtime.getNowNanos();
+        if (store.getNextFlushNumber() != nextFlushNumber) {
+            nextFlushNumber = store.getNextFlushNumber();
+            lastFlushNanos = nowNanos;
+        }
         boolean isDue = checkpoints.isEmpty()
                 ? nowNanos - lastFlushNanos >= IDLE_FLUSH_INTERVAL_NANOS
                 : nowNanos - checkpoints.element().startNanos() >= BUILD_FLUSH_INTERVAL_NANOS;

@@ -164,7 +164,15 @@ final class RetainedSnapshotMemoryTest {
         process.setWorkerDelayNanos(Duration.ofMillis(100).toNanos());
         RetainedSnapshots retainedSnapshots = new RetainedSnapshots(process.getShard(0), new ReclaimableSnapshots());
         try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
-            List<StoreSnapshot> snapshots = retainObsoleteSnapshots(stores.getViewStore(), retainedSnapshots);
+            Store store = stores.getViewStore();
+            writeRows(store, 1);
+            List<StoreSnapshot> snapshots =
+                    Stream.generate(store::openSnapshot).limit(1000).toList();
+            snapshots.forEach(snapshot -> retainedSnapshots.retainSnapshot(
+                    0, new ViewSnapshot(snapshot, KeyRange.ofPrefix(new byte[] {1}), (_, _, _, _) -> null)));
+            store.flush();
+            writeRows(store, 1);
+            store.flush();
 
             simulator.runFor(Duration.ofMillis(400));
             assertThat(snapshots.stream()
@@ -174,26 +182,6 @@ final class RetainedSnapshotMemoryTest {
 
             simulator.runFor(Duration.ofMillis(2600));
             assertThat(snapshots).noneMatch(StoreSnapshot::pinsObsoleteMemory);
-        }
-    }
-
-    /** Each worker task takes 5 ms of simulated time, so two narrowings at once finish 400 snapshots a second. */
-    @Test
-    void keepsTheNumberOfFastNarrowingsWhileABacklogRemains(@TempDir Path directory) {
-        Simulator simulator = new Simulator(1);
-        SimulatedProcess process = createProcess(simulator);
-        process.setWorkerDelayNanos(Duration.ofMillis(5).toNanos());
-        RetainedSnapshots retainedSnapshots = new RetainedSnapshots(process.getShard(0), new ReclaimableSnapshots());
-        try (RocksStores stores = RocksStores.open(directory, 256 << 20)) {
-            List<StoreSnapshot> snapshots = retainObsoleteSnapshots(stores.getViewStore(), retainedSnapshots);
-
-            simulator.runFor(Duration.ofMillis(1250));
-
-            assertThat(snapshots.stream()
-                            .filter(snapshot -> !snapshot.pinsObsoleteMemory())
-                            .count())
-                    .as("narrowed snapshots")
-                    .isBetween(300L, 400L);
         }
     }
 
@@ -230,19 +218,6 @@ final class RetainedSnapshotMemoryTest {
                     .hasSize(RetainedSnapshots.MAX_PAGING_SNAPSHOT_COUNT)
                     .contains(ids.getFirst(), ids.getLast());
         }
-    }
-
-    /** Retains 1,000 snapshots, and retires their write buffer. */
-    private static List<StoreSnapshot> retainObsoleteSnapshots(Store store, RetainedSnapshots retainedSnapshots) {
-        writeRows(store, 1);
-        List<StoreSnapshot> snapshots =
-                Stream.generate(store::openSnapshot).limit(1000).toList();
-        snapshots.forEach(snapshot -> retainedSnapshots.retainSnapshot(
-                0, new ViewSnapshot(snapshot, KeyRange.ofPrefix(new byte[] {1}), (_, _, _, _) -> null)));
-        store.flush();
-        writeRows(store, 1);
-        store.flush();
-        return snapshots;
     }
 
     private static RetainedSnapshots createRetainedSnapshots(Simulator simulator) {
