@@ -96,7 +96,15 @@ public final class ByteReader {
 
     /** Reads a variable-length integer from 0 to {@link Integer#MAX_VALUE}. */
     public int readVarInt() {
-        long value = readVarLong();
+        return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarInt();
+    }
+
+    private int readMultiByteVarInt() {
+        if (limit - position >= 2 && array[position + 1] >= 0) {
+            position += 2;
+            return (array[position - 2] & 0x7F) | array[position - 1] << 7;
+        }
+        long value = readMultiByteVarLong();
         if (value < 0 || value > Integer.MAX_VALUE) {
             throw new DecodingException("value " + value + " before offset " + position + " is not an int");
         }
@@ -133,6 +141,16 @@ public final class ByteReader {
         List<T> elements = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             elements.add(elementDecoder.apply(this));
+        }
+        return elements;
+    }
+
+    /** As {@link #readList} of {@link #readBytes}, without a call through an interface for each element. */
+    public List<byte[]> readByteStrings() {
+        int count = readCount();
+        List<byte[]> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(readBytes());
         }
         return elements;
     }

@@ -196,7 +196,15 @@ public final class ByteWriter {
 
     public void ensureCapacity(int additionalBytes) {
         if (array.length - length < additionalBytes) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(length, additionalBytes), array.length * 2));
+            growArray(additionalBytes);
         }
+    }
+
+    /** It is a method of its own, so that the compiler does not copy the allocation into each caller of a write method. */
+    private void growArray(int additionalBytes) {
+        int capacity = Math.max(Math.addExact(length, additionalBytes), array.length * 2);
+        byte[] newArray = new byte[capacity];
+        System.arraycopy(array, 0, newArray, 0, array.length);
+        array = newArray;
     }
 }

@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.schema.Tokens;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -216,8 +217,12 @@ public record PartitionWrite(
     public static PartitionWrite readFrom(ByteReader reader) {
         int tableId = reader.readVarInt();
         long schemaVersion = reader.readVarLong();
-        List<byte[]> partitionKey = reader.readList(ByteReader::readBytes);
-        List<RowOperation> operations = reader.readList(RowOperation::readFrom);
+        List<byte[]> partitionKey = reader.readByteStrings();
+        int operationCount = reader.readCount();
+        List<RowOperation> operations = new ArrayList<>(operationCount);
+        for (int index = 0; index < operationCount; index++) {
+            operations.add(RowOperation.readFrom(reader));
+        }
         WriteTimestamp timestamp = WriteTimestamp.readFrom(reader);
         boolean isRefusable = reader.readBoolean();
         int flags = reader.readByte();

@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
 import io.rangeview.codec.ErrorTag;
 import io.rangeview.schema.KeyRange;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,13 @@ public sealed interface RowOperation extends Encodable {
             writer.writeVarLong(columnId).writeNullableBytes(value);
         }
 
-        static Assignment readFrom(ByteReader reader) {
-            return new Assignment(reader.readVarInt(), reader.readNullableBytes());
+        static List<Assignment> readAssignments(ByteReader reader) {
+            int count = reader.readCount();
+            List<Assignment> assignments = new ArrayList<>(count);
+            for (int index = 0; index < count; index++) {
+                assignments.add(new Assignment(reader.readVarInt(), reader.readNullableBytes()));
+            }
+            return assignments;
         }
     }
 
@@ -172,13 +178,13 @@ public sealed interface RowOperation extends Encodable {
         return switch (tag) {
             case UPSERT_TAG, EXTENDED_UPSERT_TAG, COPIED_UPSERT_TAG ->
                 new Upsert(
-                        reader.readList(ByteReader::readBytes),
+                        reader.readByteStrings(),
                         reader.readBoolean(),
-                        reader.readList(Assignment::readFrom),
+                        Assignment.readAssignments(reader),
                         tag == UPSERT_TAG ? List.of() : reader.readList(ElementUpdate::readFrom),
                         tag == UPSERT_TAG ? 0 : reader.readVarInt(),
                         tag == COPIED_UPSERT_TAG ? reader.readLong() : NO_READ_TIME);
-            case DELETE_ROW_TAG -> new DeleteRow(reader.readList(ByteReader::readBytes));
+            case DELETE_ROW_TAG -> new DeleteRow(reader.readByteStrings());
             case DELETE_RANGE_TAG -> new DeleteRange(KeyRange.readFrom(reader));
             default -> throw new DecodingException("unknown row operation tag " + tag);
         };

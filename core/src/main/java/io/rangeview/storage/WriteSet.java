@@ -150,6 +150,14 @@ public final class WriteSet {
         byteCount = 0;
     }
 
+    /** Removes the operations from {@code newCount} on. Their space is not reused before {@link #clearOperations}. */
+    public void truncateOperations(int newCount) {
+        for (; operationCount > newCount; operationCount--) {
+            int row = getRow(operationCount - 1);
+            byteCount -= table[row + KEY_LENGTH] + (long) table[row + VALUE_LENGTH];
+        }
+    }
+
     /** Sorts each run of consecutive puts by family and key, which keeps their result. */
     public void sortPuts() {
         var leftKey = new ByteSlice();

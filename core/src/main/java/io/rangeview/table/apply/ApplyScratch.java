@@ -1,7 +1,7 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.row.RowScratch;
 
 /**
@@ -9,25 +9,28 @@ import io.rangeview.table.row.RowScratch;
  * to it. The appliers themselves are not reused: they consist of references, and storing those into old objects costs the garbage collector. See journal/design/row-image.md.
  */
 public final class ApplyScratch {
-    private final ApplyBudget idleBudget = new ApplyBudget(_ -> {});
+    private static final int BUFFER_BYTES = 32 << 10;
 
     final RowScratch rows;
+    final ScratchBuffer changeLog;
+    final ScratchBuffer deltas;
     final ReadSet reads = new ReadSet();
-    final WriteSet writes = new WriteSet();
-    private final WriteSet outputWrites = new WriteSet();
-    final DeltaCollector deltas = new DeltaCollector(idleBudget);
 
-    private ApplyScratch(RowScratch rows) {
+    private final WriteSet outputWrites = new WriteSet();
+
+    private ApplyScratch(RowScratch rows, int bufferBytes) {
+        this.changeLog = new ScratchBuffer(bufferBytes);
+        this.deltas = new ScratchBuffer(bufferBytes);
         this.rows = rows;
     }
 
     public static ApplyScratch createReusable() {
-        return new ApplyScratch(RowScratch.createReusable());
+        return new ApplyScratch(RowScratch.createReusable(), BUFFER_BYTES);
     }
 
     /** Returns a scratch for one batch, which allocates its buffers on demand. */
     static ApplyScratch createEmpty() {
-        return new ApplyScratch(RowScratch.createEmpty());
+        return new ApplyScratch(RowScratch.createEmpty(), 0);
     }
 
     /** Returns a read set whose decoded entries the next batch reuses. The end of that batch clears it. */
@@ -44,7 +47,5 @@ public final class ApplyScratch {
     void clearBuffers() {
         rows.releaseTables();
         reads.clearKeys();
-        writes.clearOperations();
-        deltas.reset(idleBudget);
     }
 }

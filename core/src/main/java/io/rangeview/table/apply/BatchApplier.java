@@ -16,6 +16,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.FaultInjector;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.changelog.ChangeLogRecordWriter;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.WriteId;
@@ -27,7 +28,6 @@ import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
-import io.rangeview.table.image.ImageAppender;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.migration.batchlog.BatchLogApplier;
 import io.rangeview.table.row.RowStorage;
@@ -59,12 +59,14 @@ public final class BatchApplier {
     private final RowBuffer buffer;
     private final ChangeRecorder recorder;
     private final WriteApplier writeApplier;
-    private final TransactionApplier transactionApplier;
 
     private final List<WriteOutcome> outcomes = new ArrayList<>(1);
 
     /** What the current entry found in the expiry index, or 0. The state takes it after the entry's own changes. */
     private long nextExpirySeconds;
+
+    /** Null until an entry needs it. */
+    private @Nullable TransactionApplier transactionApplier;
 
     /** Null until an entry of release 0.3.0 or earlier needs it. */
     private @Nullable BatchLogApplier batchLogApplier;
@@ -94,14 +96,10 @@ public final class BatchApplier {
         this.state = state;
         this.faults = faults;
         this.counters = counters;
-        this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer), scratch.rows, scratch.writes);
-        this.recorder = new ChangeRecorder(
-                state,
-                buffer,
-                new ImageAppender(store, state.getKeyspace(), state.getImageLogEnds(), buffer.getWrites()),
-                scratch.deltas);
+        this.buffer = new RowBuffer(store, new ApplyBudget(permitAcquirer), scratch.rows);
+        this.recorder = new ChangeRecorder(state, buffer, scratch.deltas);
+
         this.writeApplier = new WriteApplier(state, buffer, recorder, faults, counters, outcomes);
-        this.transactionApplier = new TransactionApplier(writeApplier, outcomes);
     }
 
     /** Makes the schema change at {@code index}, whose sweep has failed on all replicas, leave its first step to a later entry. */
@@ -122,8 +120,13 @@ public final class BatchApplier {
 
     /** As {@link #applyEntries(List, WriteSet)}, but it stops after the first entry at which {@code isTimeUp} is true. */
     public AppliedBatch applyEntries(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
+        int startOperationCount = writes.getOperationCount();
+        buffer.setWrites(writes);
         try {
             return applyBatch(entries, writes, isTimeUp);
+        } catch (RuntimeException failure) {
+            writes.truncateOperations(startOperationCount);
+            throw failure;
         } finally {
             scratch.clearBuffers();
         }
@@ -133,16 +136,22 @@ public final class BatchApplier {
         long firstIndex = state.getPosition().index() + 1;
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
+        var recordWriter = new ChangeLogRecordWriter(scratch.changeLog);
         int rowCount = 0;
         long firstDeltaTimeMicros = 0;
-        for (Entry entry : entries) {
-            changes.add(applyEntry(entry));
+        long startByteCount = writes.getByteCount();
+        while (true) {
+            EntryChanges entryChanges = applyEntry(entries.get(changes.size()), recordWriter);
+            changes.add(entryChanges);
             if (firstDeltaTimeMicros == 0 && recorder.getDeltaBytes() > 0) {
                 firstDeltaTimeMicros = state.getLeaderTimeMicros();
             }
-            rowCount += changes.getLast().rowChanges().size();
-            long outputBytes = recorder.getDeltaBytes() + buffer.getWrites().getByteCount() + outcomeRowBytes;
-            if (outputBytes >= MAX_OUTPUT_BYTES || rowCount >= MAX_ROW_COUNT || isTimeUp.getAsBoolean()) {
+            rowCount += entryChanges.rowChanges().size();
+            long outputBytes = recorder.getDeltaBytes() + writes.getByteCount() - startByteCount + outcomeRowBytes;
+            if (changes.size() == entries.size()
+                    || outputBytes >= MAX_OUTPUT_BYTES
+                    || rowCount >= MAX_ROW_COUNT
+                    || isTimeUp.getAsBoolean()) {
                 break;
             }
         }
@@ -155,10 +164,9 @@ public final class BatchApplier {
                 state.getLeaderTimeMicros(),
                 state.getChangeLogBytes(),
                 changes);
-        ByteSlice encodedRecord = record.encodeRecord(scratch.rows.getBuffer());
+        ByteSlice encodedRecord = recordWriter.finishRecord(record);
         state.addChangeLogBytes(encodedRecord.getLength());
-        recorder.getImages().finishRecords();
-        writes.addAll(buffer.getWrites());
+        recorder.finishBatch();
         writes.put(
                 Family.CHANGE_LOG, new ByteSlice(state.getKeyspace().getChangeLogKey(position.index())), encodedRecord);
         state.writeCheckpointIfDue(writes, faults.getChunkSize(RangeState.CHECKPOINT_INTERVAL_ENTRIES));
@@ -175,7 +183,7 @@ public final class BatchApplier {
                 writeApplier.getConditionTableIds());
     }
 
-    private EntryChanges applyEntry(Entry entry) {
+    private EntryChanges applyEntry(Entry entry, ChangeLogRecordWriter recordWriter) {
         if (entry.index() != state.getPosition().index() + 1) {
             throw new IllegalStateException("entry " + entry.index() + " cannot follow entry "
                     + state.getPosition().index());
@@ -196,7 +204,7 @@ public final class BatchApplier {
                         rowChanges,
                         state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_4)),
                 batchLogApplier == null ? null : batchLogApplier.takeDecision());
-        state.addEntry(entry, changes);
+        state.addEntry(entry, changes, recordWriter.addEntry(changes));
         if (nextExpirySeconds != 0) {
             state.setNextExpirySeconds(nextExpirySeconds);
             nextExpirySeconds = 0;
@@ -221,20 +229,32 @@ public final class BatchApplier {
     /** Returns the outcome of the write that {@code command} finished, if any. */
     private @Nullable WriteOutcome applyCommand(Command command, long index) {
         state.setLeaderTimeMicros(command.leaderTimeMicros());
-        recorder.getImages().startEntry(index, command.leaderTimeMicros());
+        recorder.startCommand();
+        WriteOutcome outcome = command instanceof Command.Write write && !state.mayHaveUnfinishedWork()
+                ? writeApplier.applyWrite(write)
+                : dispatchCommand(command, index);
+        state.startDueSweeps();
+        recorder.finishEntry();
+        return outcome;
+    }
+
+    private @Nullable WriteOutcome dispatchCommand(Command command, long index) {
+        state.expectUnfinishedWork();
         WriteOutcome outcome = null;
         switch (command) {
             case Command.Write write ->
-                outcome = postponeIfTruncating(write.id(), write.write()) ? null : transactionApplier.applyWrite(write);
+                outcome = postponeIfTruncating(write.id(), write.write())
+                        ? null
+                        : getTransactionApplier().applyWrite(write);
             case Command.Transaction step ->
                 outcome = step.request() instanceof TransactionRequest.Prepare prepare
                                 && postponeIfTruncating(step.id(), prepare.write())
                         ? null
-                        : transactionApplier.applyRequest(step);
-            case Command.RunIntent step -> outcome = transactionApplier.runIntent(step);
+                        : getTransactionApplier().applyRequest(step);
+            case Command.RunIntent step -> outcome = getTransactionApplier().runIntent(step);
             case Command.ContinueDelete step ->
                 outcome = state.getPendingWork().selectNextDelete(step.suspendedTableIds())
-                        ? transactionApplier.finishDelete(writeApplier.continueDelete())
+                        ? getTransactionApplier().finishDelete(writeApplier.continueDelete())
                         : null;
             case Command.LogBatch batch ->
                 outcome = writeApplier.isRetry(batch.id())
@@ -251,8 +271,6 @@ public final class BatchApplier {
             case Command.ExpireRows _ -> expireRows();
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
-        state.startDueSweeps();
-        recorder.finishEntry();
         return outcome;
     }
 
@@ -319,6 +337,13 @@ public final class BatchApplier {
         RowCleaner cleaner = createCleaner();
         nextExpirySeconds = cleaner.expireRows();
         counters.add(Counters.Counter.EXPIRED_ROWS, cleaner.getRowCount());
+    }
+
+    private TransactionApplier getTransactionApplier() {
+        if (transactionApplier == null) {
+            transactionApplier = new TransactionApplier(writeApplier, outcomes);
+        }
+        return transactionApplier;
     }
 
     private BatchLogApplier getBatchLogApplier() {

@@ -1,8 +1,8 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
-import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ColumnMask;
@@ -25,7 +25,6 @@ import io.rangeview.table.stream.StreamAppender;
 import io.rangeview.table.stream.StreamRecorder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +32,12 @@ import org.jspecify.annotations.Nullable;
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
 final class ChangeRecorder {
     private final RangeState state;
-    private final RangeLayout layout;
+
     private final RowBuffer buffer;
     private final DeltaCollector deltas;
-    private final ImageAppender images;
-    /** With {@link #streamAppender}, null until it is needed. */
+    /** With the next two, null until it is needed. */
+    private @Nullable ImageAppender images;
+
     private @Nullable StreamRecorder streams;
 
     private @Nullable StreamAppender streamAppender;
@@ -56,14 +56,12 @@ final class ChangeRecorder {
         }
     }
 
-    ChangeRecorder(RangeState state, RowBuffer buffer, ImageAppender images, DeltaCollector deltas) {
-        this.images = images;
+    ChangeRecorder(RangeState state, RowBuffer buffer, ScratchBuffer deltaBuffer) {
 
         this.state = state;
-        this.layout = state.getKeyspace().layout();
+
         this.buffer = buffer;
-        this.deltas = deltas;
-        deltas.reset(buffer.getBudget());
+        this.deltas = new DeltaCollector(buffer.getBudget(), deltaBuffer);
     }
 
     /** Starts the entry at {@code entryIndex}, and returns the list that will collect its row changes. */
@@ -118,7 +116,7 @@ final class ChangeRecorder {
         buffer.getBudget().releaseWriteBytes();
         PendingDeleteMask streamMask = partition.getTable().getStreamId() == ChangeStreams.NO_STREAM
                 ? null
-                : PendingDeleteMask.createForEntry(state.getPendingWork().getDeletes(), buffer, partition.getTable());
+                : PendingDeleteMask.createForEntry(state.getPendingDeletes(), buffer, partition.getTable());
         partition.drainRows(row -> prepareRow(row, partition, streamMask, mayChangeValues, changes));
         return changes;
     }
@@ -150,15 +148,34 @@ final class ChangeRecorder {
     /** Appends {@code change} to the archive's log, if the range has one. */
     void archiveChange(ArchivedChange change) {
         if (isArchived()) {
-            images.appendImage(ImageLog.ARCHIVE_LOG_ID, change);
+            getImages().appendImage(ImageLog.ARCHIVE_LOG_ID, change);
         }
     }
 
     private boolean isArchived() {
-        return state.getSchema().getSchema().isArchived();
+        return state.getSchema().isArchived();
+    }
+
+    /** Call this at the start of each command, once the state has its time. */
+    void startCommand() {
+        if (images != null) {
+            images.startEntry(index, state.getLeaderTimeMicros());
+        }
+    }
+
+    /** Call this after the last entry. */
+    void finishBatch() {
+        if (images != null) {
+            images.finishRecords();
+        }
     }
 
     ImageAppender getImages() {
+        if (images == null) {
+            images = new ImageAppender(
+                    buffer.getStore(), state.getKeyspace(), state.getImageLogEnds(), buffer.getWrites());
+            startCommand();
+        }
         return images;
     }
 
@@ -171,7 +188,7 @@ final class ChangeRecorder {
 
     StreamAppender getStreamAppender() {
         if (streamAppender == null) {
-            streamAppender = new StreamAppender(state, buffer, images, this::recordInternal);
+            streamAppender = new StreamAppender(state, buffer, getImages(), this::recordInternal);
         }
         return streamAppender;
     }
@@ -206,19 +223,18 @@ final class ChangeRecorder {
             return;
         }
         state.getRowBounds().addRowSize(editor.getKey(), newRow);
-        BitSet changedColumnIds = newRow.findChangedColumns(oldRow);
+
         ViewChangeRecorder views = new ViewChangeRecorder(
                 deltas,
-                layout,
+                state.getKeyspace().layout(),
                 index,
                 editor,
                 buffer.getScratch(),
                 partition.getViews().size());
-        views.recordViews(partition, changedColumnIds);
-        RowMutation mutation =
-                oldRow.cells().hasLargeCell(changedColumnIds) || newRow.cells().hasLargeCell(changedColumnIds)
-                        ? RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor)
-                        : new RowMutation(editor.getKey(), record, List.of(), List.of());
+        views.recordViews(partition);
+        RowMutation mutation = newRow.cells().mayHaveEditedLargeCell()
+                ? RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor)
+                : new RowMutation(editor.getKey(), record, List.of(), List.of());
         RowChange rowChange =
                 createRowChange(mutation, editor.getOldRecord(), views.getChanges(), views.getOldKeyValues());
         PreparedChange change =

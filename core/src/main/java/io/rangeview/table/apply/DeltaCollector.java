@@ -2,6 +2,7 @@ package io.rangeview.table.apply;
 
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.table.edit.ApplyBudget;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
@@ -15,16 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaCollector {
     private static final long DELTA_OVERHEAD_BYTES = 192;
-    private static final int INITIAL_BUFFER_BYTES = 1 << 10;
-    private static final int MAX_REUSED_BUFFER_BYTES = 64 << 10;
+
     /** Later rows stay objects, because growing and copying the buffer takes three times its size. */
     private static final int MAX_ENCODED_BYTES = 1 << 20;
 
-    private final List<RowMutation> largeRows = new ArrayList<>();
-    private final ByteSlice mutationKey = new ByteSlice();
-    private final ByteSlice mutationRecord = new ByteSlice();
-    private ApplyBudget budget;
-    private ByteWriter buffer = new ByteWriter(0);
+    private final ApplyBudget budget;
+    private final ByteWriter buffer;
+
+    /** Immutable while it is empty. */
+    private List<RowMutation> largeRows = List.of();
+
     private int deltaCount;
     private long byteCount;
     private int committedLength;
@@ -32,21 +33,9 @@ final class DeltaCollector {
     private int committedLargeRowCount;
     private long committedBytes;
 
-    DeltaCollector(ApplyBudget budget) {
+    DeltaCollector(ApplyBudget budget, ScratchBuffer scratch) {
         this.budget = budget;
-    }
-
-    /** Removes all deltas, and starts a batch that counts them in {@code newBudget}. */
-    void reset(ApplyBudget newBudget) {
-        budget = newBudget;
-        committedLength = 0;
-        committedDeltaCount = 0;
-        committedLargeRowCount = 0;
-        committedBytes = 0;
-        rollBackDeltas();
-        if (buffer.getArray().length > MAX_REUSED_BUFFER_BYTES) {
-            buffer = new ByteWriter(0);
-        }
+        this.buffer = scratch.createWriter();
     }
 
     void addDelta(long index, int viewId, int viewRange, Supplier<RowMutation> mutationSupplier) {
@@ -63,8 +52,8 @@ final class DeltaCollector {
                 index,
                 viewId,
                 viewRange,
-                mutationKey.setBytes(mutation.key(), 0, mutation.key().length),
-                record == null ? null : mutationRecord.setBytes(record, 0, record.length),
+                new ByteSlice(mutation.key()),
+                record == null ? null : new ByteSlice(record),
                 mutation.baseKeyHash());
     }
 
@@ -78,17 +67,15 @@ final class DeltaCollector {
             addLargeRow(index, viewId, viewRange, FeedRow.createMutation(key, record, baseKeyHash));
             return;
         }
-        if (deltaCount == 0) {
-            buffer.ensureCapacity(INITIAL_BUFFER_BYTES);
-        }
-        ViewDeltas.writeHeader(
-                index, viewId, viewRange, rowBytes, FeedRow.getPlainLength(key, record, baseKeyHash), buffer);
+        int rowOffset = ViewDeltas.writeHeader(index, viewId, viewRange, rowBytes, buffer);
         FeedRow.writePlainRow(key, record, baseKeyHash, buffer);
+        ViewDeltas.finishRow(rowOffset, buffer);
         countDelta(rowBytes);
     }
 
     private void addLargeRow(long index, int viewId, int viewRange, RowMutation mutation) {
-        ViewDeltas.writeHeader(index, viewId, viewRange, mutation.getByteCount(), 0, buffer);
+        ViewDeltas.writeHeader(index, viewId, viewRange, mutation.getByteCount(), buffer);
+        largeRows = largeRows.isEmpty() ? new ArrayList<>() : largeRows;
         largeRows.add(mutation);
         countDelta(mutation.getByteCount());
     }
@@ -114,7 +101,9 @@ final class DeltaCollector {
     void rollBackDeltas() {
         buffer.truncate(committedLength);
         deltaCount = committedDeltaCount;
-        largeRows.subList(committedLargeRowCount, largeRows.size()).clear();
+        if (largeRows.size() > committedLargeRowCount) {
+            largeRows.subList(committedLargeRowCount, largeRows.size()).clear();
+        }
         byteCount = committedBytes;
     }
 

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedRow {
     static final int MAX_PLAIN_BYTES = 16 << 10;
 
-    private static final int EMPTY_LIST_BYTES = 1;
-
     private final ByteSlice key = new ByteSlice();
     private final ByteSlice record = new ByteSlice();
     private @Nullable RowMutation mutation;
@@ -41,14 +39,6 @@ public final class FeedRow {
                     .writeRaw(record.getArray(), record.getOffset(), record.getLength());
         }
         writer.writeByte(0).writeByte(0).writeVarLong(baseKeyHash);
-    }
-
-    /** Returns the length of {@link #writePlainRow}'s encoding. */
-    static int getPlainLength(ByteSlice key, @Nullable ByteSlice record, long baseKeyHash) {
-        return ByteWriter.getBytesSize(key.getLength())
-                + (record == null ? 1 : ByteWriter.getVarLongSize(record.getLength() + 1L) + record.getLength())
-                + 2 * EMPTY_LIST_BYTES
-                + ByteWriter.getVarLongSize(baseKeyHash);
     }
 
     /** Refers to the row at {@code reader}, and advances past it. If that is not plain, it returns false, and both positions are undefined. */

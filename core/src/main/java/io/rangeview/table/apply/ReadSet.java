@@ -240,10 +240,10 @@ public final class ReadSet {
     }
 
     private static boolean needsUnfinishedWork(PartitionWrite write, RangeState state) {
-        return !state.getPendingWork().getDeletes().isEmpty()
-                || state.hasDeferredTruncations()
-                || (state.getIntents().hasIntents()
-                        && state.getIntents().findQueue(PartitionToken.fromWrite(write)) != null);
+        return state.mayHaveUnfinishedWork()
+                && (!state.getPendingDeletes().isEmpty()
+                        || state.hasDeferredTruncations()
+                        || state.getIntents().findQueue(PartitionToken.fromWrite(write)) != null);
     }
 
     /** Includes each write for which {@link ResendCheck#isNewInEmptyPartition} can hold, which scans its partition. */
@@ -261,8 +261,7 @@ public final class ReadSet {
     }
 
     private static boolean mayFindImageLogEnd(BaseTable table, RangeState state) {
-        return (state.getSchema().getSchema().isArchived()
-                        && !state.getImageLogEnds().containsKey(ImageLog.ARCHIVE_LOG_ID))
+        return (state.getSchema().isArchived() && !state.getImageLogEnds().containsKey(ImageLog.ARCHIVE_LOG_ID))
                 || (table.getStreamId() != ChangeStreams.NO_STREAM
                         && !state.getImageLogEnds().containsKey(ChangeStreams.getChangeLogId(table.getStreamId())));
     }

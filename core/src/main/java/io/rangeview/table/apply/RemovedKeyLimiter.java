@@ -20,7 +20,7 @@ final class RemovedKeyLimiter {
 
     private final BaseRow oldRow;
     private final ValueLoader loader;
-    private final Map<Integer, byte[]> valuesByColumnId = new TreeMap<>();
+    private Map<Integer, byte[]> valuesByColumnId = Map.of();
 
     private int loggedKeyBytes;
 
@@ -36,6 +36,7 @@ final class RemovedKeyLimiter {
             loggedKeyBytes += keyBytes;
             return deletion;
         }
+        valuesByColumnId = new TreeMap<>(valuesByColumnId);
         for (Column column : view.getView().getPrimaryKey()) {
             valuesByColumnId.computeIfAbsent(
                     column.id(), columnId -> loader.loadValue(requireNonNull(Cell.find(oldRow.cells(), columnId))));
@@ -44,6 +45,6 @@ final class RemovedKeyLimiter {
     }
 
     Map<Integer, byte[]> getOldKeyValues() {
-        return valuesByColumnId.isEmpty() ? Map.of() : valuesByColumnId;
+        return valuesByColumnId;
     }
 }

@@ -9,6 +9,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.IndexFunction;
+import io.rangeview.table.row.RowImage;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowScratch;
 import io.rangeview.table.row.ViewFunction;
@@ -16,7 +17,6 @@ import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,6 @@ final class ViewChangeRecorder {
     private final ViewInput oldInput;
     private final ViewInput newInput;
     private final List<SegmentChange> changes;
-    private final ByteSlice keySlice = new ByteSlice();
-    private final ByteSlice recordSlice = new ByteSlice();
 
     /** Null until a view row is removed. */
     private @Nullable RemovedKeyLimiter keyLimiter;
@@ -53,7 +51,8 @@ final class ViewChangeRecorder {
     }
 
     /** @throws RequestException if the write exceeds a limit */
-    void recordViews(PartitionEditor partition, BitSet changedColumnIds) {
+    void recordViews(PartitionEditor partition) {
+        RowImage cells = editor.buildRow().cells();
         boolean hasExpiry =
                 editor.getOldRow().expiry() != null || editor.buildRow().expiry() != null;
         List<ViewFunction> views = partition.getViews();
@@ -61,11 +60,11 @@ final class ViewChangeRecorder {
             ViewFunction view = views.get(viewIndex);
             IndexFunction index = view.getIndex();
             if (index != null) {
-                if (changedColumnIds.get(index.getColumnId())) {
+                if (cells.mayHaveEditedColumn(index.getColumnId())) {
                     recordIndex(view.getView().id(), index);
                 }
-            } else if (hasExpiry || view.dependsOnColumns(changedColumnIds)) {
-                recordView(view, changedColumnIds, partition);
+            } else if (hasExpiry || view.mayDependOnColumns(cells.getEditedMask())) {
+                recordView(view, cells.getEditedMask(), partition);
             }
         }
     }
@@ -80,9 +79,9 @@ final class ViewChangeRecorder {
     }
 
     /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
-    private void recordView(ViewFunction view, BitSet changedColumnIds, PartitionEditor partition) {
+    private void recordView(ViewFunction view, long editedMask, PartitionEditor partition) {
         byte[] oldKey = view.deriveKey(oldInput);
-        byte[] newKey = view.deriveNextKey(oldKey, changedColumnIds, newInput);
+        byte[] newKey = view.deriveNextKey(oldKey, editedMask, newInput);
         if (oldKey != null) {
             view.deriveRecord(oldInput);
         }
@@ -119,8 +118,8 @@ final class ViewChangeRecorder {
                     viewRange,
                     () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
         } else {
-            ByteSlice record = hasNewRow ? newInput.getRecord(recordSlice) : null;
-            deltas.addRow(entryIndex, viewId, viewRange, keySlice.setBytes(key, 0, key.length), record, baseKeyHash);
+            ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice()) : null;
+            deltas.addRow(entryIndex, viewId, viewRange, new ByteSlice(key), record, baseKeyHash);
         }
         long keyHash = Hashes.hashBytes(key);
         long digestDelta = (hasNewRow ? Hashes.hashRow(keyHash, newInput.computeRecordHash()) : 0)

@@ -11,12 +11,18 @@ import java.util.List;
  * The view deltas of one batch of entries, in index order, in one array. It is never stored or sent. Immutable.
  *
  * <pre>
- * delta   log index, view id, view range, {@link RowMutation#getByteCount}, length of the row (varints), row
+ * delta   log index (8 bytes), view id (4), view range (4), {@link RowMutation#getByteCount} (4), length of the row (4), row
  * row     the encoding of a plain {@link FeedRow}; of length 0 for the next of the other rows, which are objects
  * </pre>
  */
 public final class ViewDeltas implements Encodable {
     public static final ViewDeltas EMPTY = new ViewDeltas(new byte[0], 0, List.of());
+
+    private static final int VIEW_ID_OFFSET = 8;
+    private static final int VIEW_RANGE_OFFSET = 12;
+    private static final int ROW_BYTES_OFFSET = 16;
+    private static final int ROW_LENGTH_OFFSET = 20;
+    private static final int HEADER_BYTES = 24;
 
     private final byte[] encoding;
     private final int deltaCount;
@@ -24,7 +30,7 @@ public final class ViewDeltas implements Encodable {
 
     /** Visits the deltas without decoding their rows. It starts before the first. */
     public final class Cursor {
-        private final ByteReader reader = new ByteReader(encoding);
+
         private long index;
         private int viewId;
         private int viewRange;
@@ -37,15 +43,16 @@ public final class ViewDeltas implements Encodable {
 
         /** Moves to the next delta, and returns whether there is one. */
         public boolean advanceDelta() {
-            if (!reader.hasRemaining()) {
+            if (rowOffset + rowLength == encoding.length) {
                 return false;
             }
-            index = reader.readVarLong();
-            viewId = reader.readVarInt();
-            viewRange = reader.readVarInt();
-            rowBytes = reader.readVarInt();
-            rowLength = reader.readVarInt();
-            rowOffset = reader.skip(rowLength);
+            int offset = rowOffset + rowLength;
+            index = ByteReader.getLong(encoding, offset);
+            viewId = ByteReader.getInt(encoding, offset + VIEW_ID_OFFSET);
+            viewRange = ByteReader.getInt(encoding, offset + VIEW_RANGE_OFFSET);
+            rowBytes = ByteReader.getInt(encoding, offset + ROW_BYTES_OFFSET);
+            rowLength = ByteReader.getInt(encoding, offset + ROW_LENGTH_OFFSET);
+            rowOffset = offset + HEADER_BYTES;
             largeRowIndex += rowLength == 0 ? 1 : 0;
             return true;
         }
@@ -90,10 +97,15 @@ public final class ViewDeltas implements Encodable {
         this.largeRows = largeRows;
     }
 
-    /** Encodes a delta up to its row. */
-    static void writeHeader(long index, int viewId, int viewRange, int rowBytes, int rowLength, ByteWriter writer) {
-        writer.writeVarLong(index).writeVarLong(viewId).writeVarLong(viewRange);
-        writer.writeVarLong(rowBytes).writeVarLong(rowLength);
+    /** Encodes a delta with a row of length 0, and returns the offset of that row. */
+    static int writeHeader(long index, int viewId, int viewRange, int rowBytes, ByteWriter writer) {
+        writer.writeLong(index).writeLong((long) viewId << Integer.SIZE | viewRange);
+        return writer.writeLong((long) rowBytes << Integer.SIZE).getLength();
+    }
+
+    /** Makes all from {@code rowOffset} on the row of the last delta. */
+    static void finishRow(int rowOffset, ByteWriter writer) {
+        writer.setInt(rowOffset - HEADER_BYTES + ROW_LENGTH_OFFSET, writer.getLength() - rowOffset);
     }
 
     public int getDeltaCount() {
@@ -106,7 +118,7 @@ public final class ViewDeltas implements Encodable {
 
     /** Returns the log index of the first delta, which must exist. */
     public long getFirstIndex() {
-        return new ByteReader(encoding).readVarLong();
+        return ByteReader.getLong(encoding, 0);
     }
 
     public Cursor openCursor() {

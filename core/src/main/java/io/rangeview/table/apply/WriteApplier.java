@@ -29,9 +29,9 @@ import io.rangeview.table.order.ResendCheck;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.Intent;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies clients' writes, and the later steps of those that take several entries, for one batch of entries. */
@@ -68,7 +68,7 @@ final class WriteApplier {
         this.resends = new ResendCheck(state);
         this.unrecordedOutcomes = unrecordedOutcomes;
         this.context = new WriteStages.Context(
-                state, buffer, recorder, faults, resends, new ArrayList<>(0), new ArrayList<>(0), new HashSet<>());
+                state, buffer, recorder, faults, resends, new ArrayList<>(0), new ArrayList<>(0), new TreeSet<>());
     }
 
     /** Returns the write's outcome if this entry finished it. */
@@ -103,7 +103,7 @@ final class WriteApplier {
                 batchDecision,
                 omitsEdit,
                 isMerged,
-                state.getIntents().takeChanges());
+                state.mayHaveUnfinishedWork() ? state.getIntents().takeChanges() : null);
         omitsEdit = false;
         isMerged = false;
         recentWrite = null;
@@ -202,7 +202,7 @@ final class WriteApplier {
             unrecordedOutcomes.add(earlierOutcome);
             return true;
         }
-        return state.getPendingWork().hasWrite(id);
+        return state.mayHaveUnfinishedWork() && state.getPendingWork().hasWrite(id);
     }
 
     @Nullable

@@ -1,11 +1,9 @@
 package io.rangeview.table.changelog;
 
 import io.rangeview.codec.ByteReader;
-import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.Encodable;
-import io.rangeview.codec.ScratchBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,9 +29,6 @@ public record ChangeLogRecord(
         implements Encodable {
     private static final int FORMAT_VERSION = 3;
 
-    private static final int ESTIMATED_ENTRY_BYTES = 96;
-    private static final int ESTIMATED_CHANGE_BYTES = 24;
-
     public long getLastIndex() {
         return firstIndex + entries.size() - 1;
     }
@@ -48,10 +43,12 @@ public record ChangeLogRecord(
 
     /** Returns the {@link EntryChanges#intentChanges} of the entries that have any. */
     public List<byte[]> listIntentChanges() {
-        List<byte[]> intentChanges = new ArrayList<>(0);
-        for (EntryChanges entry : entries) {
-            if (entry.intentChanges() != null) {
-                intentChanges.add(entry.intentChanges());
+        List<byte[]> intentChanges = List.of();
+        for (int index = 0; index < entries.size(); index++) {
+            byte[] changes = entries.get(index).intentChanges();
+            if (changes != null) {
+                intentChanges = intentChanges.isEmpty() ? new ArrayList<>() : intentChanges;
+                intentChanges.add(changes);
             }
         }
         return intentChanges;
@@ -64,42 +61,15 @@ public record ChangeLogRecord(
 
     @Override
     public void writeTo(ByteWriter writer) {
+        writeHeader(writer);
+        entries.forEach(entry -> entry.writeTo(writer));
+    }
+
+    /** Writes all that precedes the first entry. */
+    void writeHeader(ByteWriter writer) {
         writer.writeByte(0).writeByte(FORMAT_VERSION);
         writer.writeVarLong(firstIndex).writeLong(previousChain).writeVarLong(lastTerm);
-        writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeList(entries, EntryChanges::writeTo);
-    }
-
-    /** The result may refer to {@code scratch}. This sizes the buffer in advance, because doubling it would take twice the memory for a record of megabytes. */
-    public ByteSlice encodeRecord(ScratchBuffer scratch) {
-        ByteWriter writer = scratch.createWriter();
-        writer.ensureCapacity(estimateSize());
-        writeTo(writer);
-        return new ByteSlice().setBytes(writer.getArray(), 0, writer.getLength());
-    }
-
-    private int estimateSize() {
-        int byteCount = ESTIMATED_ENTRY_BYTES * (entries.size() + 1);
-        for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
-            List<RowChange> rowChanges = entries.get(entryIndex).rowChanges();
-            for (int index = 0; index < rowChanges.size(); index++) {
-                byteCount += estimateSize(rowChanges.get(index));
-            }
-        }
-        return byteCount;
-    }
-
-    private static int estimateSize(RowChange rowChange) {
-        int byteCount = ESTIMATED_CHANGE_BYTES + Long.BYTES + rowChange.rowKey().length;
-        if (!rowChange.oldKeyValues().isEmpty()) {
-            for (byte[] value : rowChange.oldKeyValues().values()) {
-                byteCount += Long.BYTES + value.length;
-            }
-        }
-        for (int index = 0; index < rowChange.segmentChanges().size(); index++) {
-            byte[] removedKey = rowChange.segmentChanges().get(index).removedKey();
-            byteCount += ESTIMATED_CHANGE_BYTES + (removedKey == null ? 0 : removedKey.length);
-        }
-        return byteCount;
+        writer.writeLong(leaderTimeMicros).writeVarLong(byteOffset).writeVarLong(entries.size());
     }
 
     public static ChangeLogRecord decode(byte[] bytes) {

@@ -1,6 +1,7 @@
 package io.rangeview.table.changelog;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.table.migration.batchstate.BatchDecision;
@@ -51,10 +52,12 @@ public record EntryChanges(
             List<RowChange> rowChanges,
             boolean hashesSuccess) {
         long chain = previousChain;
-        for (RowChange rowChange : rowChanges) {
+        for (int rowIndex = 0; rowIndex < rowChanges.size(); rowIndex++) {
+            RowChange rowChange = rowChanges.get(rowIndex);
             chain = Hashes.combine(chain + index, rowChange.digestDelta());
-            for (SegmentChange segmentChange : rowChange.segmentChanges()) {
-                chain = Hashes.combine(chain, segmentChange.digestDelta());
+            List<SegmentChange> segmentChanges = rowChange.segmentChanges();
+            for (int segmentIndex = 0; segmentIndex < segmentChanges.size(); segmentIndex++) {
+                chain = Hashes.combine(chain, segmentChanges.get(segmentIndex).digestDelta());
             }
         }
         if (outcome != null && outcome.currentRows() != null) {
@@ -99,6 +102,11 @@ public record EntryChanges(
 
     @Override
     public void writeTo(ByteWriter writer) {
+        writeTo(writer, new ByteSlice());
+    }
+
+    /** Also makes {@code recentWriteEncoding} refer to the encoding of {@link #recentWrite}, until the next use of {@code writer}. */
+    void writeTo(ByteWriter writer, ByteSlice recentWriteEncoding) {
         writer.writeLong(chain)
                 .writeByte((outcome == null ? 0 : OUTCOME_FLAG)
                         | (recentWrite == null ? 0 : RECENT_WRITE_FLAG)
@@ -111,9 +119,14 @@ public record EntryChanges(
         if (outcome != null) {
             outcome.writeTo(writer);
         }
-        writer.writeList(rowChanges, RowChange::writeTo);
+        writer.writeVarLong(rowChanges.size());
+        for (int index = 0; index < rowChanges.size(); index++) {
+            rowChanges.get(index).writeTo(writer);
+        }
         if (recentWrite != null) {
+            int offset = writer.getLength();
             recentWrite.writeTo(writer);
+            recentWriteEncoding.setBytes(writer.getArray(), offset, writer.getLength() - offset);
         }
         if (attemptMark != null) {
             attemptMark.writeTo(writer);

@@ -28,8 +28,14 @@ public record RowChange(
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeBytes(rowKey).writeLong(digestDelta).writeLong(rowHash).writeVarLong(largeColumns.bits());
-        writer.writeList(segmentChanges, SegmentChange::writeTo);
-        if (hasDerivedKey(segmentChanges)) {
+        writer.writeVarLong(segmentChanges.size());
+        boolean hasDerivedKey = false;
+        for (int index = 0; index < segmentChanges.size(); index++) {
+            SegmentChange change = segmentChanges.get(index);
+            change.writeTo(writer);
+            hasDerivedKey |= change.hasDerivedKey();
+        }
+        if (hasDerivedKey) {
             writer.writeVarLong(oldKeyValues.size());
             oldKeyValues.forEach(
                     (columnId, value) -> writer.writeVarLong(columnId).writeBytes(value));

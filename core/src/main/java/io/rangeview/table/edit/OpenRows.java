@@ -50,6 +50,16 @@ final class OpenRows {
         return getTree().subMap(keys.start(), keys.end()).values();
     }
 
+    /** Returns the row that follows {@code row}, or for null the first row. Unlike an iterator, it allocates nothing for one row. */
+    @Nullable
+    RowEditor findNextRow(@Nullable RowEditor row) {
+        if (rowsByKey == null) {
+            return row == null ? onlyRow : null;
+        }
+        var next = row == null ? rowsByKey.firstEntry() : rowsByKey.higherEntry(row.getKey());
+        return next == null ? null : next.getValue();
+    }
+
     /** Removes and returns the row with the lowest key, or returns null. */
     @Nullable
     RowEditor pollFirstRow() {

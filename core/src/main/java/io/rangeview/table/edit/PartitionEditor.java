@@ -109,8 +109,13 @@ public final class PartitionEditor {
         if (!order.isFormat3() && !unfinishedDeletes.isEmpty()) {
             excludeRewrittenRows();
         }
+        checkRows();
+    }
+
+    /** Builds the rows, and checks the limits of their size. */
+    private void checkRows() {
         long totalBytes = 0;
-        for (RowEditor row : rows.listRows()) {
+        for (RowEditor row = rows.findNextRow(null); row != null; row = rows.findNextRow(row)) {
             long rowBytes = row.buildRow().getValueBytes();
             if (rowBytes > row.getOldRow().getValueBytes()) {
                 checkLimit("the size of a row in bytes", rowBytes, MAX_ROW_BYTES);
@@ -285,6 +290,11 @@ public final class PartitionEditor {
         return rows.listRows();
     }
 
+    /** Returns the row of {@link #getRows} that follows {@code row}, or for null the first; or null. */
+    public @Nullable RowEditor findNextRow(@Nullable RowEditor row) {
+        return rows.findNextRow(row);
+    }
+
     /** Passes each row to {@code consumer} in key order, and releases it, so {@link #getRows} is empty afterwards. */
     public void drainRows(Consumer<RowEditor> consumer) {
         upsertedRows.clear();
@@ -355,6 +365,9 @@ public final class PartitionEditor {
     }
 
     private List<Stamp> listCoveringStamps(byte[] rowKey) {
+        if (oldHeaderRecord == null && tombstones == null && pages == null) {
+            return List.of();
+        }
         List<Stamp> stamps =
                 tombstones == null ? loadHeader().listCoveringStamps(rowKey) : tombstones.listCoveringStamps(rowKey);
         return (oldHeaderRecord != null || pages != null) && supportsPages()

@@ -1,5 +1,7 @@
 package io.rangeview.table.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
@@ -26,14 +28,19 @@ public final class RowBuffer {
     /** Above the key bytes of any step, so that {@link #listKeys} includes the first key of the next step. */
     private static final long MAX_LISTED_KEY_BYTES = PartitionEditor.MAX_DELETED_BYTES_PER_ENTRY + (1 << 20);
 
+    private static final int MAX_UNINDEXED_COUNT = 32;
+    private static final RowMutation[] NO_MUTATIONS = {};
+
     private final StoreReader store;
     private final ApplyBudget budget;
-    /** The latest mutation, until a read needs it. Most batches have one, and so need no index. */
-    private @Nullable RowMutation unindexedMutation;
+    /** The latest mutations, oldest first. Most batches have few, and so need no index. */
+    private RowMutation[] unindexedMutations = NO_MUTATIONS;
+
+    private int unindexedCount;
 
     private @Nullable Index index;
     private final RowScratch scratch;
-    private final WriteSet writes;
+    private @Nullable WriteSet writes;
     private @Nullable LargeCellKeys lastCellKeys;
 
     /** By row key, the batch's last mutation and its large values by column id. */
@@ -41,13 +48,12 @@ public final class RowBuffer {
             NavigableMap<byte[], RowMutation> lastMutations, NavigableMap<byte[], Map<Integer, byte[]>> largeValues) {}
 
     public RowBuffer(StoreReader store, ApplyBudget budget) {
-        this(store, budget, RowScratch.createEmpty(), new WriteSet());
+        this(store, budget, RowScratch.createEmpty());
     }
 
-    /** @param writes empty */
-    public RowBuffer(StoreReader store, ApplyBudget budget, RowScratch scratch, WriteSet writes) {
+    public RowBuffer(StoreReader store, ApplyBudget budget, RowScratch scratch) {
         this.scratch = scratch;
-        this.writes = writes;
+
         this.store = store;
         this.budget = budget;
     }
@@ -57,12 +63,21 @@ public final class RowBuffer {
         return scratch;
     }
 
+    /** Makes {@link #addMutation} append to {@code newWrites}. A buffer that is only read needs none. */
+    public void setWrites(WriteSet newWrites) {
+        writes = newWrites;
+    }
+
+    public StoreReader getStore() {
+        return store;
+    }
+
     public ApplyBudget getBudget() {
         return budget;
     }
 
     public byte @Nullable [] getRecord(byte[] key) {
-        RowMutation mutation = hasMutations() ? updateIndex().lastMutations().get(key) : null;
+        RowMutation mutation = findMutation(key);
         return mutation == null ? store.get(Family.ROWS, key) : mutation.record();
     }
 
@@ -121,24 +136,35 @@ public final class RowBuffer {
     }
 
     public void addMutation(RowMutation mutation) {
-        if (unindexedMutation != null) {
+        if (unindexedCount == MAX_UNINDEXED_COUNT) {
             updateIndex();
+        } else if (unindexedCount == unindexedMutations.length) {
+            unindexedMutations =
+                    unindexedCount == 0 ? new RowMutation[4] : Arrays.copyOf(unindexedMutations, MAX_UNINDEXED_COUNT);
         }
-        unindexedMutation = mutation;
-        mutation.addTo(writes);
+        unindexedMutations[unindexedCount++] = mutation;
+        mutation.addTo(getWrites());
+    }
+
+    private @Nullable RowMutation findMutation(byte[] key) {
+        for (int mutationIndex = unindexedCount - 1; mutationIndex >= 0; mutationIndex--) {
+            if (Arrays.equals(unindexedMutations[mutationIndex].key(), key)) {
+                return unindexedMutations[mutationIndex];
+            }
+        }
+        return index == null ? null : index.lastMutations().get(key);
     }
 
     private boolean hasMutations() {
-        return index != null || unindexedMutation != null;
+        return index != null || unindexedCount > 0;
     }
 
     private Index updateIndex() {
         if (index == null) {
             index = new Index(new TreeMap<>(Arrays::compareUnsigned), new TreeMap<>(Arrays::compareUnsigned));
         }
-        RowMutation mutation = unindexedMutation;
-        if (mutation != null) {
-            unindexedMutation = null;
+        for (int mutationIndex = 0; mutationIndex < unindexedCount; mutationIndex++) {
+            RowMutation mutation = unindexedMutations[mutationIndex];
             index.lastMutations().put(mutation.key(), mutation);
             for (RowMutation.LargeValue largeValue : mutation.largeValues()) {
                 index.largeValues()
@@ -146,10 +172,11 @@ public final class RowBuffer {
                         .put(largeValue.columnId(), largeValue.value());
             }
         }
+        unindexedCount = 0;
         return index;
     }
 
     public WriteSet getWrites() {
-        return writes;
+        return requireNonNull(writes);
     }
 }

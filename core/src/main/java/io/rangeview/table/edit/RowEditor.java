@@ -45,8 +45,10 @@ public final class RowEditor implements ValueLoader {
     private final byte @Nullable [] oldRecord;
     private final BaseRow oldRow;
     private final RowImage cells;
-    private final List<LoadedValue> largeValues = new ArrayList<>(0);
-    private final List<ElementEditor> elementEditors = new ArrayList<>(0);
+    /** With the next, immutable while it is empty. */
+    private List<LoadedValue> largeValues = List.of();
+
+    private List<ElementEditor> elementEditors = List.of();
     private boolean isStatic;
     private @Nullable Stamp liveness;
     private @Nullable Stamp deletion;
@@ -204,9 +206,10 @@ public final class RowEditor implements ValueLoader {
 
     /** Returns the merged row, without expired tombstones. No operation may follow. */
     public BaseRow buildRow() {
-        if (newRow != null) {
-            return newRow;
-        }
+        return newRow != null ? newRow : finishRow();
+    }
+
+    private BaseRow finishRow() {
         while (!elementEditors.isEmpty()) {
             storeElements(elementEditors.removeFirst());
         }
@@ -231,7 +234,9 @@ public final class RowEditor implements ValueLoader {
 
     /** Releases the values that were loaded since {@link #buildRow}. They are not charged, as only view rows need them. */
     void discardLoadedValues() {
-        largeValues.subList(editedValueCount, largeValues.size()).clear();
+        if (largeValues.size() > editedValueCount) {
+            largeValues.subList(editedValueCount, largeValues.size()).clear();
+        }
     }
 
     /** Returns the value of a live cell of the old or the new row. */
@@ -249,8 +254,13 @@ public final class RowEditor implements ValueLoader {
             chargeBytes(cell.getValueLength());
         }
         byte[] value = buffer.loadValue(key, cell);
-        largeValues.add(new LoadedValue(cell.payload(), value));
+        retainValue(cell, value);
         return value;
+    }
+
+    private void retainValue(Cell largeCell, byte[] value) {
+        largeValues = largeValues.isEmpty() ? new ArrayList<>(1) : largeValues;
+        largeValues.add(new LoadedValue(largeCell.payload(), value));
     }
 
     private void chargeBytes(long byteCount) {
@@ -321,8 +331,10 @@ public final class RowEditor implements ValueLoader {
         int index = cells.findIndex(assignment.columnId());
         byte[] value = assignment.value();
         if (index < 0 || order.overridesCell(cells.getStamp(index), () -> findValue(index), value, valueStamp)) {
-            cells.putCell(createCell(
-                    assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
+            cells.putCell(
+                    index,
+                    createCell(
+                            assignment.columnId(), value, value == null ? order.createTombstoneStamp() : valueStamp));
         }
     }
 
@@ -360,7 +372,7 @@ public final class RowEditor implements ValueLoader {
                 ? Cell.ofValue(columnId, value, stamp)
                 : Cell.ofFormat3Value(columnId, value, stamp);
         if (cell.isLarge()) {
-            largeValues.add(new LoadedValue(cell.payload(), value));
+            retainValue(cell, value);
         }
         return cell;
     }
@@ -407,6 +419,7 @@ public final class RowEditor implements ValueLoader {
                 throw new DriftException("stored column " + column.name() + " is invalid: " + exception.getMessage());
             }
         }
+        elementEditors = elementEditors.isEmpty() ? new ArrayList<>(1) : elementEditors;
         elementEditors.add(editor);
         return editor;
     }

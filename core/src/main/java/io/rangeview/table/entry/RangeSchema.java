@@ -27,6 +27,7 @@ public final class RangeSchema {
     private final Int2ObjectHashMap<List<ViewFunction>> viewsByBaseTableId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
+    private final boolean isArchived;
     private final List<Integer> baseTableIds;
     private final List<BaseTable> streamTables;
     private final Set<Integer> deferredStreamIds = new HashSet<>();
@@ -36,6 +37,7 @@ public final class RangeSchema {
 
     public RangeSchema(Schema schema) {
         this.schema = schema;
+        this.isArchived = schema.isArchived();
         for (Table view : schema.getViews()) {
             Table baseTable = schema.findTable(requireNonNull(view.view()).baseTableId());
             if (baseTable == null) {
@@ -124,6 +126,11 @@ public final class RangeSchema {
 
     public Schema getSchema() {
         return schema;
+    }
+
+    /** As {@link Schema#isArchived}. */
+    public boolean isArchived() {
+        return isArchived;
     }
 
     public List<ViewFunction> getViewsOf(int baseTableId) {

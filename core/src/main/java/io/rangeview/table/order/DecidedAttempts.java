@@ -94,12 +94,12 @@ public record DecidedAttempts(RangeState state) {
         if (isJustRefused || (hasFinalAttempt && timestamp.identifiesWrite())) {
             throw RequestException.createEarlierAttempt();
         }
-        EvictedWrites evicted = state.getRecentWrites().getEvictedWrites();
         SessionSequence sequence = attempt.sequence();
-        boolean mayHaveSuccessor = sequence != null && evicted.getPositions().mayHaveSuccessor(sequence);
+        boolean mayHaveSuccessor =
+                sequence != null && getEvictedWrites().getPositions().mayHaveSuccessor(sequence);
         if (attempt.isConfirmed()) {
             // The confirmation says nothing about a write that was submitted after this attempt had left.
-            EvictedWrites.Bounds bounds = evicted.findOvertakingBounds(incoming, timestamp.issueTime());
+            EvictedWrites.Bounds bounds = getEvictedWrites().findOvertakingBounds(incoming, timestamp.issueTime());
             if (mayHaveSuccessor
                     && attempt.isMonotonic()
                     && bounds != null
@@ -118,14 +118,19 @@ public record DecidedAttempts(RangeState state) {
         if (mayRepeatDecision
                 && (hasFinalAttempt
                         || (hasEvictedSuccessor(incoming, timestamp)
-                                && evicted.getPositions().mayHaveFinalAttempt(incoming)))) {
+                                && getEvictedWrites().getPositions().mayHaveFinalAttempt(incoming)))) {
             throw RequestException.createChallenge(
                     "another attempt may have been refused, or have tested its conditions");
         }
     }
 
     private boolean hasEvictedSuccessor(RecentWrite write, WriteTimestamp timestamp) {
-        return state.getRecentWrites().getEvictedWrites().findOvertakingBounds(write, timestamp.issueTime()) != null;
+        return state.getRecentWrites().mayHaveEvictedTimestamp(write.timestampMicros())
+                && getEvictedWrites().findOvertakingBounds(write, timestamp.issueTime()) != null;
+    }
+
+    private EvictedWrites getEvictedWrites() {
+        return state.getRecentWrites().getEvictedWrites();
     }
 
     private static RequestException createSuccessorRefusal() {

@@ -160,7 +160,7 @@ public record ResendCheck(RangeState state) {
     }
 
     private boolean isBeingApplied(WriteId id) {
-        return state.getPendingWork().hasResendHash(id.resendHash());
+        return state.mayHaveUnfinishedWork() && state.getPendingWork().hasResendHash(id.resendHash());
     }
 
     private static boolean isChanged(BaseRow oldRow, BaseRow newRow) {

@@ -45,6 +45,9 @@ public final class AttemptMarks implements Encodable {
 
     private final Map<Integer, Long> removalMicrosByNameBucket = new TreeMap<>();
 
+    /** False only if {@link #removalMicrosByNameBucket} is empty, which spares each write a cache miss. */
+    private boolean hasRemovals;
+
     public void addMark(AttemptMark mark) {
         if (mark.sendMicros() > sendMicrosByWriter.get(mark.writerBits())) {
             sendMicrosByWriter.put(mark.writerBits(), mark.sendMicros());
@@ -64,6 +67,7 @@ public final class AttemptMarks implements Encodable {
         }
         removalMicrosByNameBucket.values().removeIf(micros -> micros < leaderTimeMicros - 2 * MAX_OFFSET_MICROS);
         tables.forEach(table -> removalMicrosByNameBucket.merge(getNameBucket(table), leaderTimeMicros, Math::max));
+        hasRemovals = true;
         removedMicrosByWriter.clear();
         removedMicrosByWriter.putAll(sendMicrosByWriter);
     }
@@ -92,7 +96,7 @@ public final class AttemptMarks implements Encodable {
 
     /** Returns an upper bound of the log time of the last removal from {@code table}, or null without a recent one. */
     public @Nullable Long findRemovalMicros(Table table) {
-        return removalMicrosByNameBucket.isEmpty() ? null : removalMicrosByNameBucket.get(getNameBucket(table));
+        return hasRemovals ? removalMicrosByNameBucket.get(getNameBucket(table)) : null;
     }
 
     @Override
@@ -108,6 +112,7 @@ public final class AttemptMarks implements Encodable {
         readBounds(reader, sendMicrosByWriter);
         readBounds(reader, removedMicrosByWriter);
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            hasRemovals = true;
             removalMicrosByNameBucket.put(reader.readVarInt(), reader.readLong());
         }
     }

@@ -20,15 +20,19 @@ public final class EvictedPositions implements Encodable {
         if (write.hasConditions()) {
             conditionMicrosByPartition.addMicros(write.partitionHash(), position.applyMicros(), nowMicros);
         }
-        if (write.writerId() != 0) {
-            foreignMicrosByWriterAndPartition.addMicros(computeKey(write), position.foreignMicros(), nowMicros);
-        }
+        addForeignTime(write.writerId(), write.partitionHash(), position.foreignMicros(), nowMicros);
         if (position.hasFlag(LogPosition.IS_CONDITIONAL | LogPosition.IS_REFUSED)) {
             finalTimestampsByWriterAndPartition.addMicros(computeKey(write), write.timestampMicros(), nowMicros);
         }
         SessionSequence sequence = position.sequence();
         if (sequence != null) {
             numbersBySession.addMicros(sequence.sessionId(), sequence.number(), nowMicros);
+        }
+    }
+
+    void addForeignTime(long writerId, long partitionHash, long foreignMicros, long nowMicros) {
+        if (writerId != 0 && foreignMicros != 0) {
+            foreignMicrosByWriterAndPartition.addMicros(computeKey(writerId, partitionHash), foreignMicros, nowMicros);
         }
     }
 
@@ -73,6 +77,10 @@ public final class EvictedPositions implements Encodable {
     }
 
     private static long computeKey(RecentWrite write) {
-        return Hashes.combine(write.writerId(), write.partitionHash());
+        return computeKey(write.writerId(), write.partitionHash());
+    }
+
+    private static long computeKey(long writerId, long partitionHash) {
+        return Hashes.combine(writerId, partitionHash);
     }
 }

@@ -1,6 +1,9 @@
 package io.rangeview.table.recent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.request.SessionSequence;
@@ -15,136 +18,182 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A queue of encoded writes in one array. A write stays for seconds, so as objects each young collection would copy all of them.
+ * A queue of encoded writes in two arrays. A write stays for seconds, so as objects each young collection would copy all of them.
  *
- * <p>The <em>address</em> of a write is the size of all that were added before it. The fields that searches test precede its encoding:
- *
- * <pre>
- * size with these fields (4 bytes), distance to the previous write of its writer or 0 (4), the same for its partition's bucket (4),
- * value hash (4), partition hash (8), an upper bound of the timestamps of this and all earlier writes of its writer (8),
- * proposal time minus timestamp (8), proposal time (8)
- * </pre>
+ * <p>The <em>address</em> of a write is the number of writes that were added before it. A ring of headers holds the fields that
+ * searches test, and all that the eviction of a {@linkplain RecentWrite#isPlain plain} write needs, so most writes are never decoded.
  */
 final class RecentWriteQueue implements Encodable {
     static final long NO_ADDRESS = -1;
 
-    private static final int SIZE_OFFSET = 0;
-    private static final int WRITER_LINK_OFFSET = 4;
-    private static final int BUCKET_LINK_OFFSET = 8;
-    private static final int VALUE_HASH_OFFSET = 12;
-    private static final int PARTITION_HASH_OFFSET = 16;
-    private static final int MAX_TIMESTAMP_OFFSET = 24;
-    private static final int LAG_OFFSET = 32;
-    private static final int PROPOSAL_OFFSET = 40;
-    private static final int HEADER_BYTES = 48;
+    // The fields of a header.
+    private static final int WRITER_ID = 0;
+    private static final int PARTITION_HASH = 1;
+    private static final int TIMESTAMP = 2;
+    private static final int PROPOSAL = 3;
 
+    /** An upper bound of the timestamps of this and all earlier writes of its writer. */
+    private static final int MAX_TIMESTAMP = 4;
+
+    /** {@link LogPosition#foreignMicros}, or {@link #NOT_PLAIN}. */
+    private static final int FOREIGN_TIME = 5;
+
+    /** The size of all earlier encodings. */
+    private static final int ENCODING_ADDRESS = 6;
+
+    /** The value hash in the high half, and the row count in the low half. */
+    private static final int VALUE_HASH_AND_ROW_COUNT = 7;
+
+    /** The distance to the previous write of its writer in the high half, and of its partition's bucket in the low half; or 0. */
+    private static final int LINKS = 8;
+
+    private static final int FIELD_COUNT = 9;
+    private static final long NOT_PLAIN = Long.MIN_VALUE;
     private static final int BUCKET_COUNT = 128;
 
-    /** The array is compacted when the removed writes reach this fraction of the others, and shrunk if it is used less than this. */
-    private static final int COMPACTION_DIVISOR = 4;
+    /** An array is shrunk if it is used less than this fraction. */
+    private static final int SHRINK_DIVISOR = 4;
+
+    private static final long[] NO_LONGS = {};
+    private static final byte[] NO_BYTES = {};
 
     private final Long2LongHashMap lastAddressByWriter = new Long2LongHashMap(NO_ADDRESS);
     private final Long2LongHashMap lastAddressBySessionAndPartition = new Long2LongHashMap(NO_ADDRESS);
-    /** For each bucket, the address of its last write, and then the highest timestamp that was ever added to it. */
-    private final long[] buckets = new long[2 * BUCKET_COUNT];
 
-    private ByteWriter buffer = new ByteWriter(0);
+    private long[] headers = NO_LONGS;
 
-    /** The address of index 0 of {@link #buffer}. */
-    private long bufferAddress;
+    /** The index in {@link #headers} of the write at {@link #firstAddress}. */
+    private int firstOffset;
 
     private long firstAddress;
     private int writeCount;
 
-    /** That of the write at {@link #firstAddress}. */
-    private long firstProposalMicros;
+    private byte[] encodings = NO_BYTES;
+    private int encodingsLength;
+
+    /** The encoding address of index 0 of {@link #encodings}. */
+    private long encodingsAddress;
+
+    /** For each bucket, the address of its last write before {@link #linkedAddress}. Only {@link #listWrites} advances that. */
+    private long[] buckets = NO_LONGS;
+
+    private long linkedAddress;
 
     /** The results of {@link #decodeWrite}. Concurrent writes to one row all search the same few writes. */
     private @Nullable Long2ObjectHashMap<RecentWrite> decodedWritesByAddress;
 
-    RecentWriteQueue() {
-        Arrays.setAll(buckets, index -> index % 2 == 0 ? NO_ADDRESS : Long.MIN_VALUE);
+    void addLast(RecentWrite write) {
+        addLast(write, new ByteSlice(write.toBytes()));
     }
 
-    void addLast(RecentWrite write) {
+    /** @param encoding that of {@code write} */
+    void addLast(RecentWrite write, ByteSlice encoding) {
+        if (writeCount * FIELD_COUNT == headers.length || encodings.length - encodingsLength < encoding.getLength()) {
+            makeRoom(encoding.getLength());
+        }
         long address = getEndAddress();
         long previousAddress = lastAddressByWriter.put(write.writerId(), address);
-        long earlierMicros =
-                previousAddress == NO_ADDRESS ? Long.MIN_VALUE : getLong(previousAddress, MAX_TIMESTAMP_OFFSET);
+        long maxMicros = write.timestampMicros();
+        long links = 0;
+        if (previousAddress != NO_ADDRESS) {
+            maxMicros = Math.max(maxMicros, getField(previousAddress, MAX_TIMESTAMP));
+            links = (address - previousAddress) << Integer.SIZE;
+        }
         SessionSequence sequence = write.findSequence();
         if (sequence != null) {
             lastAddressBySessionAndPartition.put(computeKey(sequence, write.partitionHash()), address);
         }
-        int bucketOffset = getBucketOffset(write.partitionHash());
-        buffer.writeInt(0).writeInt(computeLink(address, previousAddress));
-        buffer.writeInt(computeLink(address, buckets[bucketOffset]));
-        buckets[bucketOffset] = address;
-        buckets[bucketOffset + 1] = Math.max(buckets[bucketOffset + 1], write.timestampMicros());
-        buffer.writeInt(write.valueHash()).writeLong(write.partitionHash());
-        buffer.writeLong(Math.max(earlierMicros, write.timestampMicros()));
-        write.writeTo(buffer.writeLong(write.proposalMicros() - write.timestampMicros())
-                .writeLong(write.proposalMicros()));
-        buffer.setInt(toIndex(address) + SIZE_OFFSET, (int) (getEndAddress() - address));
-        if (writeCount++ == 0) {
-            firstProposalMicros = write.proposalMicros();
-        }
-    }
-
-    /** Requires a write. */
-    long getFirstProposalMicros() {
-        return firstProposalMicros;
-    }
-
-    /** Returns an upper bound of the timestamps of the partition's writes. */
-    long getMaxTimestampMicros(long partitionHash) {
-        return buckets[getBucketOffset(partitionHash) + 1];
+        int offset = getOffset(address);
+        long[] fields = headers;
+        fields[offset + LINKS] = links;
+        fields[offset + WRITER_ID] = write.writerId();
+        fields[offset + PARTITION_HASH] = write.partitionHash();
+        fields[offset + TIMESTAMP] = write.timestampMicros();
+        fields[offset + PROPOSAL] = write.proposalMicros();
+        fields[offset + MAX_TIMESTAMP] = maxMicros;
+        fields[offset + FOREIGN_TIME] =
+                write.isPlain() ? requireNonNull(write.position()).foreignMicros() : NOT_PLAIN;
+        fields[offset + ENCODING_ADDRESS] = encodingsAddress + encodingsLength;
+        fields[offset + VALUE_HASH_AND_ROW_COUNT] = (long) write.valueHash() << Integer.SIZE | write.countRows();
+        System.arraycopy(encoding.getArray(), encoding.getOffset(), encodings, encodingsLength, encoding.getLength());
+        encodingsLength += encoding.getLength();
+        writeCount++;
     }
 
     RecentWrite removeFirst() {
         RecentWrite write = readWrite(firstAddress);
-        if (lastAddressByWriter.get(write.writerId()) == firstAddress) {
-            lastAddressByWriter.remove(write.writerId());
-        }
         SessionSequence sequence = write.findSequence();
         if (sequence != null) {
             lastAddressBySessionAndPartition.remove(computeKey(sequence, write.partitionHash()), firstAddress);
         }
-        firstAddress += getSize(firstAddress);
-        if (--writeCount > 0) {
-            firstProposalMicros = getLong(firstAddress, PROPOSAL_OFFSET);
-        }
-        compactIfDue();
+        discardFirst();
         return write;
+    }
+
+    /** If the first write is plain, this moves it to {@code evictedWrites} without decoding it, and returns true. */
+    boolean tryEvictPlainWrite(EvictedWrites evictedWrites, long nowMicros) {
+        long[] fields = headers;
+        int offset = firstOffset;
+        if (fields[offset + FOREIGN_TIME] == NOT_PLAIN || evictedWrites.needsDecodedWrites()) {
+            return false;
+        }
+        evictedWrites.addPlainWrite(
+                fields[offset + WRITER_ID],
+                fields[offset + PARTITION_HASH],
+                fields[offset + TIMESTAMP],
+                fields[offset + PROPOSAL],
+                fields[offset + FOREIGN_TIME],
+                nowMicros);
+        discardFirst();
+        return true;
     }
 
     long getFirstAddress() {
         return firstAddress;
     }
 
+    long getEndAddress() {
+        return firstAddress + writeCount;
+    }
+
+    /** Returns whether the queue has a write of {@code writerId} to the partition with at least {@code minTimestampMicros}. */
+    boolean hasWriteSince(long writerId, long partitionHash, long minTimestampMicros) {
+        long address = lastAddressByWriter.get(writerId);
+        while (address >= firstAddress && getField(address, MAX_TIMESTAMP) >= minTimestampMicros) {
+            if (getPartitionHash(address) == partitionHash && getTimestampMicros(address) >= minTimestampMicros) {
+                return true;
+            }
+            address = followWriterLink(address);
+        }
+        return false;
+    }
+
     /**
-     * Returns the lowest address of a write of {@code writerId} that satisfies {@code addressPredicate}, or {@link #NO_ADDRESS}. The
-     * predicate must be false for timestamps below {@code minTimestampMicros}.
+     * Returns the lowest address of a write of {@code writerId} that satisfies {@code addressPredicate}, or {@link #NO_ADDRESS}.
+     * The predicate must be false for timestamps below {@code minTimestampMicros}.
      */
     long findFirstAddress(long writerId, long minTimestampMicros, LongPredicate addressPredicate) {
         long foundAddress = NO_ADDRESS;
         long address = lastAddressByWriter.get(writerId);
-        while (address >= firstAddress && getLong(address, MAX_TIMESTAMP_OFFSET) >= minTimestampMicros) {
+        while (address >= firstAddress && getField(address, MAX_TIMESTAMP) >= minTimestampMicros) {
             if (addressPredicate.test(address)) {
                 foundAddress = address;
             }
-            address = followLink(address, WRITER_LINK_OFFSET);
+            address = followWriterLink(address);
         }
         return foundAddress;
     }
 
     /** Returns the writes to a partition from {@code startAddress} on. */
     List<RecentWrite> listWrites(long partitionHash, long startAddress) {
+        linkBuckets();
         List<RecentWrite> writes = new ArrayList<>();
-        long lastAddress = buckets[getBucketOffset(partitionHash)];
-        for (long address = lastAddress; address >= startAddress; address = followLink(address, BUCKET_LINK_OFFSET)) {
+        long address = buckets[getBucketIndex(partitionHash)];
+        while (address >= startAddress) {
             if (getPartitionHash(address) == partitionHash) {
                 writes.add(decodeWrite(address));
             }
+            address = followLink(address, (int) getField(address, LINKS));
         }
         return writes.reversed();
     }
@@ -156,16 +205,29 @@ final class RecentWriteQueue implements Encodable {
         return address == NO_ADDRESS ? null : decodeWrite(address).findSequence();
     }
 
+    long getTimestampMicros(long address) {
+        return getField(address, TIMESTAMP);
+    }
+
+    long getProposalMicros(long address) {
+        return getField(address, PROPOSAL);
+    }
+
     long getLagMicros(long address) {
-        return getLong(address, LAG_OFFSET);
+        return getProposalMicros(address) - getTimestampMicros(address);
     }
 
     long getPartitionHash(long address) {
-        return getLong(address, PARTITION_HASH_OFFSET);
+        return getField(address, PARTITION_HASH);
     }
 
     int getValueHash(long address) {
-        return getInt(address, VALUE_HASH_OFFSET);
+        return (int) (getField(address, VALUE_HASH_AND_ROW_COUNT) >> Integer.SIZE);
+    }
+
+    /** As {@link RecentWrite#countRows}. */
+    int getRowCount(long address) {
+        return (int) getField(address, VALUE_HASH_AND_ROW_COUNT);
     }
 
     /** Retains the result until {@link #discardDecodedWrites}. */
@@ -185,42 +247,93 @@ final class RecentWriteQueue implements Encodable {
         decodedWritesByAddress = null;
     }
 
-    private RecentWrite readWrite(long address) {
-        return RecentWrite.readFrom(
-                new ByteReader(buffer.getArray(), toIndex(address) + HEADER_BYTES, getSize(address) - HEADER_BYTES));
+    /** Frees the space of removed writes if it is most of an array. */
+    void shrinkArrays() {
+        if (writeCount * FIELD_COUNT < headers.length / SHRINK_DIVISOR) {
+            resizeHeaders(2 * writeCount);
+            moveEncodings(new byte[2 * (encodingsLength - getEncodingOffset(firstAddress))]);
+        }
     }
 
     /** Writes a list of {@link RecentWrite}s. */
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(writeCount).ensureCapacity((int) (getEndAddress() - firstAddress));
-        for (long address = firstAddress; address < getEndAddress(); address += getSize(address)) {
-            writer.writeRaw(buffer.getArray(), toIndex(address) + HEADER_BYTES, getSize(address) - HEADER_BYTES);
+        int startOffset = getEncodingOffset(firstAddress);
+        writer.writeVarLong(writeCount).writeRaw(encodings, startOffset, encodingsLength - startOffset);
+    }
+
+    private RecentWrite readWrite(long address) {
+        int offset = getEncodingOffset(address);
+        return RecentWrite.readFrom(new ByteReader(encodings, offset, encodingsLength - offset));
+    }
+
+    private void discardFirst() {
+        long writerId = headers[firstOffset + WRITER_ID];
+        if (lastAddressByWriter.get(writerId) == firstAddress) {
+            lastAddressByWriter.remove(writerId);
+        }
+        firstOffset = getOffset(firstAddress + 1);
+        firstAddress++;
+        writeCount--;
+    }
+
+    private void linkBuckets() {
+        if (buckets.length == 0) {
+            buckets = new long[BUCKET_COUNT];
+            Arrays.fill(buckets, NO_ADDRESS);
+        }
+        for (long address = Math.max(linkedAddress, firstAddress); address < getEndAddress(); address++) {
+            int bucketIndex = getBucketIndex(getPartitionHash(address));
+            if (buckets[bucketIndex] >= firstAddress) {
+                headers[getOffset(address) + LINKS] |= address - buckets[bucketIndex];
+            }
+            buckets[bucketIndex] = address;
+        }
+        linkedAddress = getEndAddress();
+    }
+
+    /** Makes room for one header and {@code encodingBytes}. */
+    private void makeRoom(int encodingBytes) {
+        if (writeCount * FIELD_COUNT == headers.length) {
+            resizeHeaders(writeCount + writeCount / 4 + 2);
+        }
+        if (encodings.length - encodingsLength < encodingBytes) {
+            int usedBytes = encodingsLength - getEncodingOffset(firstAddress) + encodingBytes;
+            moveEncodings(
+                    usedBytes + usedBytes / 4 <= encodings.length ? encodings : new byte[usedBytes + usedBytes / 2]);
         }
     }
 
-    private void compactIfDue() {
-        int removedBytes = toIndex(firstAddress);
-        int liveBytes = buffer.getLength() - removedBytes;
-        if (removedBytes < liveBytes / COMPACTION_DIVISOR) {
-            return;
-        }
-        byte[] array = buffer.getArray();
-        if (liveBytes < array.length / COMPACTION_DIVISOR) {
-            buffer = new ByteWriter(2 * liveBytes);
-        }
-        buffer.truncate(0);
-        buffer.writeRaw(array, removedBytes, liveBytes);
-        bufferAddress = firstAddress;
+    private void resizeHeaders(int capacity) {
+        long[] newHeaders = new long[capacity * FIELD_COUNT];
+        int unwrappedLength = Math.min(writeCount * FIELD_COUNT, headers.length - firstOffset);
+        System.arraycopy(headers, firstOffset, newHeaders, 0, unwrappedLength);
+        System.arraycopy(headers, 0, newHeaders, unwrappedLength, writeCount * FIELD_COUNT - unwrappedLength);
+        headers = newHeaders;
+        firstOffset = 0;
     }
 
-    private int computeLink(long address, long previousAddress) {
-        return previousAddress < firstAddress ? 0 : (int) (address - previousAddress);
+    /** Copies the encodings of the queued writes to the start of {@code target}, which may be their array. */
+    private void moveEncodings(byte[] target) {
+        int startOffset = getEncodingOffset(firstAddress);
+        encodingsLength -= startOffset;
+        encodingsAddress += startOffset;
+        System.arraycopy(encodings, startOffset, target, 0, encodingsLength);
+        encodings = target;
+    }
+
+    private int getEncodingOffset(long address) {
+        return address == getEndAddress()
+                ? encodingsLength
+                : (int) (getField(address, ENCODING_ADDRESS) - encodingsAddress);
+    }
+
+    private long followWriterLink(long address) {
+        return followLink(address, (int) (getField(address, LINKS) >> Integer.SIZE));
     }
 
     /** The result is below {@link #firstAddress} if the queue holds no previous write. */
-    private long followLink(long address, int linkOffset) {
-        int distance = getInt(address, linkOffset);
+    private static long followLink(long address, int distance) {
         return distance == 0 ? NO_ADDRESS : address - distance;
     }
 
@@ -228,27 +341,16 @@ final class RecentWriteQueue implements Encodable {
         return Hashes.combine(sequence.sessionId(), partitionHash);
     }
 
-    private static int getBucketOffset(long partitionHash) {
-        return 2 * Math.floorMod(partitionHash, BUCKET_COUNT);
+    private static int getBucketIndex(long partitionHash) {
+        return (int) partitionHash & (BUCKET_COUNT - 1);
     }
 
-    private long getEndAddress() {
-        return bufferAddress + buffer.getLength();
+    private long getField(long address, int field) {
+        return headers[getOffset(address) + field];
     }
 
-    private int getSize(long address) {
-        return getInt(address, SIZE_OFFSET);
-    }
-
-    private int getInt(long address, int fieldOffset) {
-        return ByteReader.getInt(buffer.getArray(), toIndex(address) + fieldOffset);
-    }
-
-    private long getLong(long address, int fieldOffset) {
-        return ByteReader.getLong(buffer.getArray(), toIndex(address) + fieldOffset);
-    }
-
-    private int toIndex(long address) {
-        return (int) (address - bufferAddress);
+    private int getOffset(long address) {
+        int offset = firstOffset + (int) (address - firstAddress) * FIELD_COUNT;
+        return offset < headers.length ? offset : offset - headers.length;
     }
 }

@@ -18,15 +18,15 @@ public final class TimestampMaxima implements Encodable {
     private final Map<Long, Long> futureMicrosByKey = new TreeMap<>();
     private long sharedMicros;
 
-    /** False only if {@link #futureMicrosByKey} is empty, which spares each write a cache miss. */
-    private boolean mayHaveFutureKey;
+    /** The highest value that {@link #futureMicrosByKey} has ever had, or 0. It spares each write a cache miss. */
+    private long maxFutureMicros;
 
     public void addTimestamp(long key, long micros, long nowMicros) {
         if (micros <= nowMicros + ClusterClock.TOLERANCE_MICROS) {
             sharedMicros = Math.max(sharedMicros, micros);
             return;
         }
-        mayHaveFutureKey = true;
+        maxFutureMicros = Math.max(maxFutureMicros, micros);
         futureMicrosByKey.merge(key, micros, Math::max);
         if (futureMicrosByKey.size() > MAX_KEY_COUNT) {
             sharedMicros = Math.max(sharedMicros, Collections.min(futureMicrosByKey.values()));
@@ -35,9 +35,13 @@ public final class TimestampMaxima implements Encodable {
     }
 
     public long getMaxMicros(long key) {
-        return mayHaveFutureKey && !futureMicrosByKey.isEmpty()
+        return maxFutureMicros > sharedMicros
                 ? Math.max(sharedMicros, futureMicrosByKey.getOrDefault(key, 0L))
                 : sharedMicros;
+    }
+
+    public long getMaxMicrosOfAllKeys() {
+        return Math.max(sharedMicros, maxFutureMicros);
     }
 
     @Override
@@ -49,8 +53,10 @@ public final class TimestampMaxima implements Encodable {
     public void readMaxima(ByteReader reader) {
         sharedMicros = reader.readLong();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            mayHaveFutureKey = true;
-            futureMicrosByKey.put(reader.readLong(), reader.readLong());
+            long key = reader.readLong();
+            long micros = reader.readLong();
+            maxFutureMicros = Math.max(maxFutureMicros, micros);
+            futureMicrosByKey.put(key, micros);
         }
     }
 }

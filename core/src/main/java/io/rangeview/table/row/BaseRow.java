@@ -111,14 +111,7 @@ public record BaseRow(
     private void writeStamps(StampWriter stamps, ByteWriter writer) {
         stamps.writeStamp(liveness, writer);
         stamps.writeStamp(deletion, writer);
-        for (int index = 0; index < cells.size(); index++) {
-            Cell.Kind kind = cells.getKind(index);
-            if (kind == Cell.Kind.INLINE || kind == Cell.Kind.LARGE) {
-                cells.writeStamp(index, stamps, writer);
-            } else if (kind != Cell.Kind.TOMBSTONE) {
-                stamps.writeStamp(null, writer);
-            }
-        }
+        cells.writeLiveStamps(stamps, writer);
         writer.writeVarLong(cells.getTombstoneCount());
         for (int index = 0; cells.hasTombstone() && index < cells.size(); index++) {
             if (cells.isTombstone(index)) {
@@ -142,23 +135,17 @@ public record BaseRow(
         if (record == null) {
             return ABSENT;
         }
-        ByteReader cellReader = new ByteReader(record);
-        int header = cellReader.readVarInt();
-        RowExpiry expiry = CellSection.readExpiry(header, cellReader);
-        int cellCount = CellSection.checkCellCount(header, cellReader);
-        ByteReader reader = new ByteReader(record, cellReader.getPosition(), cellReader.getRemaining());
-        for (int index = 0; index < cellCount; index++) {
-            CellSection.skipCell(reader);
-        }
-        StampTable stamps = new StampTable();
-        Stamp liveness = findStamp(record, stamps.readNullableOffset(reader));
-        Stamp deletion = findStamp(record, stamps.readNullableOffset(reader));
+        ByteReader reader = new ByteReader(record);
+        int header = reader.readVarInt();
+        RowExpiry expiry = CellSection.readExpiry(header, reader);
+        int cellCount = CellSection.checkCellCount(header, reader);
         RowImage cells = new RowImage(
                 record, scratch == null ? new int[cellCount * RowImage.FIELD_COUNT] : scratch.takeTable(cellCount));
-        for (int index = 0; index < cellCount; index++) {
-            int stampOffset = stamps.readNullableOffset(reader);
-            cells.readCell(cellReader, stampOffset == RowImage.NO_STAMP, stampOffset);
-        }
+        cells.readCells(reader, cellCount);
+        StampTable stamps = scratch == null ? new StampTable() : scratch.takeStampTable();
+        Stamp liveness = findStamp(record, stamps.readNullableOffset(reader));
+        Stamp deletion = findStamp(record, stamps.readNullableOffset(reader));
+        cells.readStamps(reader, stamps);
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             cells.appendTombstone(reader.readVarInt(), stamps.readOffset(reader));
         }
@@ -181,9 +168,7 @@ public record BaseRow(
         RowExpiry expiry = CellSection.readExpiry(header, reader);
         int cellCount = CellSection.checkCellCount(header, reader);
         RowImage cells = new RowImage(record, new int[cellCount * RowImage.FIELD_COUNT]);
-        for (int index = 0; index < cellCount; index++) {
-            cells.readCell(reader, false, RowImage.NO_STAMP);
-        }
+        cells.readCells(reader, cellCount);
         return new BaseRow(CellSection.isStatic(header), null, null, cells, expiry);
     }
 

@@ -146,8 +146,12 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return cellHeader >>> 1;
     }
 
+    static boolean isInline(int cellHeader) {
+        return (cellHeader & 1) == 0;
+    }
+
     public static Cell.Kind getKind(int cellHeader) {
-        if ((cellHeader & 1) == 0) {
+        if (isInline(cellHeader)) {
             return Cell.Kind.INLINE;
         }
         return LargeCells.isReferenceLength(getPayloadLength(cellHeader) - 1)
@@ -161,7 +165,12 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
     }
 
     static int getCellBytes(int columnId, int payloadLength) {
-        return ByteWriter.getVarLongSize(columnId) + ByteWriter.getVarLongSize(payloadLength * 2L) + payloadLength;
+        return ByteWriter.getVarLongSize(columnId) + getPayloadBytes(payloadLength);
+    }
+
+    /** Returns the length of a cell without its column id. */
+    static int getPayloadBytes(int payloadLength) {
+        return ByteWriter.getVarLongSize(payloadLength * 2L) + payloadLength;
     }
 
     static void skipCell(ByteReader reader) {

@@ -1,7 +1,10 @@
 package io.rangeview.table.row;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +42,15 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     @SuppressWarnings("EnumOrdinal")
     private static final int TOMBSTONE_ORDINAL = Cell.Kind.TOMBSTONE.ordinal();
 
+    @SuppressWarnings("EnumOrdinal")
+    private static final int KEY_ORDINAL = Cell.Kind.KEY.ordinal();
+
+    @SuppressWarnings("EnumOrdinal")
+    private static final int INLINE_ORDINAL = Cell.Kind.INLINE.ordinal();
+
+    @SuppressWarnings("EnumOrdinal")
+    private static final int LARGE_ORDINAL = Cell.Kind.LARGE.ordinal();
+
     private static final byte[] NO_RECORD = {};
     private static final Cell[] NO_CELLS = {};
 
@@ -56,6 +68,15 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     private int multiCellCount;
     private int encodedBytes;
     private long valueBytes;
+
+    /** The ids below 64 of the cells that are not tombstones. */
+    private long liveMask;
+
+    /** With the next, a {@linkplain ColumnSet folded mask}. It includes the columns of the large cells. */
+    private long largeMask;
+
+    /** It includes the columns whose value has changed since {@link #copyImage}. */
+    private long editedMask;
 
     /** Creates an image without cells. It replaces {@code table} if that is too short. */
     RowImage(byte[] record, int[] table) {
@@ -84,6 +105,8 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         copy.multiCellCount = multiCellCount;
         copy.encodedBytes = encodedBytes;
         copy.valueBytes = valueBytes;
+        copy.liveMask = liveMask;
+        copy.largeMask = largeMask;
         return copy;
     }
 
@@ -109,6 +132,10 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
 
     /** Returns the index of the cell of {@code columnId}, or the complement of the index that it would have. */
     public int findIndex(int columnId) {
+        return columnId < cellCount && getColumnId(columnId) == columnId ? columnId : searchIndex(columnId);
+    }
+
+    private int searchIndex(int columnId) {
         // The ids ascend from at least 0, so no index exceeds its column id.
         int index = Math.min(columnId, cellCount - 1);
         while (index >= 0 && getColumnId(index) > columnId) {
@@ -202,25 +229,56 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         return largeCells;
     }
 
-    /** Returns whether one of {@code columnIds} has a large cell. */
-    public boolean hasLargeCell(BitSet columnIds) {
-        for (int id = columnIds.nextSetBit(0); largeCount > 0 && id >= 0; id = columnIds.nextSetBit(id + 1)) {
-            int index = findIndex(id);
-            if (index >= 0 && getKind(index) == Cell.Kind.LARGE) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns a {@linkplain ColumnSet folded mask} that includes each column whose value differs from that in the original of this copy. */
+    public long getEditedMask() {
+        return editedMask;
+    }
+
+    /** Returns whether {@link #getEditedMask} includes {@code columnId}. */
+    public boolean mayHaveEditedColumn(int columnId) {
+        return (editedMask & ColumnSet.getFoldedBit(columnId)) != 0;
+    }
+
+    /** Returns false only if this copy has the large cells of its original. */
+    public boolean mayHaveEditedLargeCell() {
+        return (editedMask & largeMask) != 0;
+    }
+
+    /** Returns whether each of {@code columns} has a live cell. */
+    boolean hasLiveCells(ColumnSet columns) {
+        return (columns.getLowMask() & ~liveMask) == 0
+                && (!columns.hasHighIds() || columns.streamColumnIds().allMatch(id -> findLiveIndex(id) >= 0));
     }
 
     /** Stores {@code cell}, instead of any other of its column. */
     public void putCell(Cell cell) {
-        int index = findIndex(cell.columnId());
+        putCell(findIndex(cell.columnId()), cell);
+    }
+
+    /** @param index the result of {@link #findIndex} for the column of {@code cell} */
+    public void putCell(int index, Cell cell) {
+        if (index < 0 ? !cell.isTombstone() : !hasContentOf(index, cell)) {
+            editedMask |= ColumnSet.getFoldedBit(cell.columnId());
+        }
         if (index < 0) {
             insertCell(~index, cell);
         } else {
             replaceCell(index, cell);
         }
+    }
+
+    private boolean hasContentOf(int index, Cell cell) {
+        int offset = getPayloadOffset(index);
+        int length = getPayloadLength(index);
+        return length == cell.payloadLength()
+                && getKind(index) == cell.kind()
+                && Arrays.equals(
+                        getPayloadArray(index),
+                        offset,
+                        offset + length,
+                        cell.array(),
+                        cell.payloadOffset(),
+                        cell.payloadOffset() + length);
     }
 
     /** Removes the cells whose indexes satisfy {@code indexPredicate}, which gets them in ascending order. If that throws, none is removed. */
@@ -241,6 +299,7 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         int removedCount = 0;
         for (int index = 0; index < cellCount; index++) {
             if (indexes.get(index)) {
+                editedMask |= isTombstone(index) ? 0 : ColumnSet.getFoldedBit(getColumnId(index));
                 countCell(index, -1);
                 releaseCellObject(index);
                 removedCount++;
@@ -272,24 +331,77 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
                 && Arrays.equals(array, offset, offset + length, otherArray, otherOffset, otherOffset + length);
     }
 
-    /** Appends the live cell at {@code cellReader}, which reads this image's record. The table must have room. It is a key cell if {@code isKey}. */
-    void readCell(ByteReader cellReader, boolean isKey, int stampOffset) {
-        int startOffset = cellReader.getPosition();
-        int columnId = cellReader.readVarInt();
-        int cellHeader = cellReader.readVarInt();
-        Cell.Kind kind = CellSection.checkKind(columnId, cellHeader);
-        int length = CellSection.getPayloadLength(cellHeader);
-        int payloadOffset = cellReader.skip(length);
-        if (kind != Cell.Kind.INLINE || isKey) {
-            appendCell(columnId, isKey ? Cell.Kind.KEY : kind, startOffset, payloadOffset, length, stampOffset);
-            return;
+    /** Fills this empty image, whose table must have room, with the {@code count} cells at {@code reader}, as values without stamps. */
+    void readCells(ByteReader reader, int count) {
+        int[] fields = table;
+        int firstOffset = reader.getPosition();
+        int payloadBytes = 0;
+        long columnMask = 0;
+        int previousId = -1;
+        for (int offset = 0; offset < count * FIELD_COUNT; offset += FIELD_COUNT) {
+            fields[offset + START_OFFSET] = reader.getPosition();
+            int columnId = reader.readVarInt();
+            int cellHeader = reader.readVarInt();
+            int length = CellSection.getPayloadLength(cellHeader);
+            if (columnId <= previousId) {
+                throw new DecodingException("the cell of column " + columnId + " follows that of column " + previousId);
+            }
+            previousId = columnId;
+            fields[offset + COLUMN_ID] = columnId;
+            fields[offset + KIND] = INLINE_ORDINAL;
+            fields[offset + PAYLOAD_OFFSET] = reader.skip(length);
+            fields[offset + PAYLOAD_LENGTH] = length;
+            fields[offset + STAMP_OFFSET] = NO_STAMP;
+            payloadBytes += length;
+            columnMask |= ColumnSet.getLowBit(columnId);
+            if (!CellSection.isInline(cellHeader)) {
+                markStoredApart(offset, CellSection.checkKind(columnId, cellHeader));
+            }
         }
-        // Nearly all cells are of this kind, and the general sums cost more than their decoding.
-        setFields(cellCount++, columnId, kind, startOffset, payloadOffset, length, stampOffset);
-        encodedBytes += payloadOffset + length - startOffset;
-        valueBytes += length;
-        valueCount++;
-        expiringValueCount += stampOffset != NO_STAMP && Stamp.hasExpiryAt(record, stampOffset) ? 1 : 0;
+        cellCount = count;
+        valueCount += count;
+        valueBytes += payloadBytes;
+        encodedBytes = reader.getPosition() - firstOffset;
+        liveMask = columnMask;
+    }
+
+    /** Corrects the kind of the cell at {@code offset} of the table, which {@link #readCells} counts as an inline value. */
+    @SuppressWarnings("EnumOrdinal")
+    private void markStoredApart(int offset, Cell.Kind kind) {
+        int length = table[offset + PAYLOAD_LENGTH];
+        table[offset + KIND] = kind.ordinal();
+        valueBytes += LargeCells.getValueLength(record, table[offset + PAYLOAD_OFFSET], length) - (long) length;
+        if (kind == Cell.Kind.LARGE) {
+            largeCount++;
+            largeMask |= ColumnSet.getFoldedBit(table[offset + COLUMN_ID]);
+        } else {
+            valueCount--;
+        }
+    }
+
+    /** Reads the stamp reference of each cell of {@link #readCells}. A cell without a stamp is a key cell. */
+    void readStamps(ByteReader reader, StampTable stamps) {
+        int[] fields = table;
+        for (int offset = 0; offset < cellCount * FIELD_COUNT; offset += FIELD_COUNT) {
+            int stampOffset = stamps.readNullableOffset(reader);
+            if (stampOffset != NO_STAMP) {
+                fields[offset + STAMP_OFFSET] = stampOffset;
+                if (Stamp.hasExpiryAt(record, stampOffset) && isValueKind(fields[offset + KIND])) {
+                    expiringValueCount++;
+                }
+            } else if (fields[offset + KIND] == INLINE_ORDINAL) {
+                fields[offset + KIND] = KEY_ORDINAL;
+                valueCount--;
+            } else {
+                countCell(offset / FIELD_COUNT, -1);
+                fields[offset + KIND] = KEY_ORDINAL;
+                countCell(offset / FIELD_COUNT, 1);
+            }
+        }
+    }
+
+    private static boolean isValueKind(int kindOrdinal) {
+        return kindOrdinal == INLINE_ORDINAL || kindOrdinal == LARGE_ORDINAL;
     }
 
     /** Appends a tombstone whose stamp is in the record. {@link #mergeTombstones} must follow. */
@@ -314,6 +426,21 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     }
 
     void replaceCell(int index, Cell cell) {
+        int offset = index * FIELD_COUNT;
+        int stampOffset = table[offset + STAMP_OFFSET];
+        if (table[offset + KIND] == INLINE_ORDINAL
+                && stampOffset != NO_STAMP
+                && cell.kind() == Cell.Kind.INLINE
+                && cell.elementStamps() == null) {
+            // Nearly all edits replace a stored value with another, which changes only three of the sums.
+            int oldLength = table[offset + PAYLOAD_LENGTH];
+            encodedBytes += CellSection.getPayloadBytes(cell.payloadLength()) - CellSection.getPayloadBytes(oldLength);
+            valueBytes += cell.payloadLength() - oldLength;
+            expiringValueCount +=
+                    (cell.stamp().expiresAtSeconds() != 0 ? 1 : 0) - (Stamp.hasExpiryAt(record, stampOffset) ? 1 : 0);
+            setCellObject(index, cell, addCellObject());
+            return;
+        }
         countCell(index, -1);
         int objectIndex = ~table[index * FIELD_COUNT + START_OFFSET];
         storeCellObject(index, cell, objectIndex >= 0 ? objectIndex : addCellObject());
@@ -329,39 +456,65 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     /**
      * Writes a {@link CellSection} of the live cells, and returns whether it has a large one.
      *
-     * @param columnIds null for all
+     * @param columns null for all
      * @param referencesLargeCells whether to write a large cell as a {@linkplain Cell#toBaseReference base reference}
      */
     boolean writeSection(
             boolean isStatic,
             @Nullable RowExpiry expiry,
-            @Nullable BitSet columnIds,
+            @Nullable ColumnSet columns,
             boolean referencesLargeCells,
             ByteWriter writer) {
-        CellSection.writeHeader(countLiveCells(columnIds), isStatic, expiry, writer);
+        CellSection.writeHeader(countLiveCells(columns), isStatic, expiry, writer);
+        int[] fields = table;
         boolean hasLargeCell = false;
         int runStart = 0;
         int runEnd = 0;
-        for (int index = 0; index < cellCount; index++) {
-            if (!isSelected(index, columnIds)) {
+        for (int offset = 0; offset < cellCount * FIELD_COUNT; offset += FIELD_COUNT) {
+            int kind = fields[offset + KIND];
+            if (kind == TOMBSTONE_ORDINAL || (columns != null && !columns.containsColumn(fields[offset + COLUMN_ID]))) {
                 continue;
             }
-            boolean isLarge = getKind(index) == Cell.Kind.LARGE;
-            boolean isReference = isLarge && referencesLargeCells;
-            hasLargeCell |= isLarge && !isReference;
-            int startOffset = table[index * FIELD_COUNT + START_OFFSET];
+            int startOffset = fields[offset + START_OFFSET];
+            boolean isReference = kind == LARGE_ORDINAL && referencesLargeCells;
+            hasLargeCell |= kind == LARGE_ORDINAL && !referencesLargeCells;
             if (startOffset != runEnd || isReference) {
-                writer.writeRaw(record, runStart, runEnd - runStart);
-                runStart = runEnd = Math.max(0, startOffset);
+                copyRun(runStart, runEnd, writer);
+                if (startOffset < 0 || isReference) {
+                    writeCell(offset / FIELD_COUNT, isReference, writer);
+                    runStart = runEnd = 0;
+                    continue;
+                }
+                runStart = startOffset;
             }
-            if (startOffset < 0 || isReference) {
-                CellSection.writeCell(isReference ? get(index).toBaseReference() : get(index), writer);
-            } else {
-                runEnd = getPayloadOffset(index) + getPayloadLength(index);
+            runEnd = fields[offset + PAYLOAD_OFFSET] + fields[offset + PAYLOAD_LENGTH];
+        }
+        copyRun(runStart, runEnd, writer);
+        return hasLargeCell;
+    }
+
+    private void copyRun(int startOffset, int endOffset, ByteWriter writer) {
+        if (endOffset > startOffset) {
+            writer.writeRaw(record, startOffset, endOffset - startOffset);
+        }
+    }
+
+    private void writeCell(int index, boolean isReference, ByteWriter writer) {
+        CellSection.writeCell(
+                isReference ? get(index).toBaseReference() : requireNonNull(findCellObject(index)), writer);
+    }
+
+    /** Writes the stamp reference of each live cell. */
+    void writeLiveStamps(StampWriter stamps, ByteWriter writer) {
+        int[] fields = table;
+        for (int offset = 0; offset < cellCount * FIELD_COUNT; offset += FIELD_COUNT) {
+            int kind = fields[offset + KIND];
+            if (isValueKind(kind)) {
+                writeStamp(offset / FIELD_COUNT, stamps, writer);
+            } else if (kind != TOMBSTONE_ORDINAL) {
+                writer.writeByte(0);
             }
         }
-        writer.writeRaw(record, runStart, runEnd - runStart);
-        return hasLargeCell;
     }
 
     /** Writes the reference to the stamp of the cell at {@code index}, without decoding that. */
@@ -391,16 +544,17 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         return table[index * FIELD_COUNT + PAYLOAD_LENGTH];
     }
 
-    private int countLiveCells(@Nullable BitSet columnIds) {
-        int liveCount = columnIds == null ? cellCount - tombstoneCount : 0;
-        for (int index = 0; columnIds != null && index < cellCount; index++) {
-            liveCount += isSelected(index, columnIds) ? 1 : 0;
+    private int countLiveCells(@Nullable ColumnSet columns) {
+        if (columns == null) {
+            return cellCount - tombstoneCount;
+        }
+        int liveCount = Long.bitCount(liveMask & columns.getLowMask());
+        for (int index = cellCount - 1;
+                columns.hasHighIds() && index >= 0 && getColumnId(index) >= Long.SIZE;
+                index--) {
+            liveCount += !isTombstone(index) && columns.containsColumn(getColumnId(index)) ? 1 : 0;
         }
         return liveCount;
-    }
-
-    private boolean isSelected(int index, @Nullable BitSet columnIds) {
-        return !isTombstone(index) && (columnIds == null || columnIds.get(getColumnId(index)));
     }
 
     private @Nullable Cell findCellObject(int index) {
@@ -438,7 +592,7 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
 
     private int addCellObject() {
         if (cellObjectCount == cellObjects.length) {
-            cellObjects = Arrays.copyOf(cellObjects, Math.max(3, 2 * cellObjectCount));
+            cellObjects = cellObjectCount == 0 ? new Cell[3] : Arrays.copyOf(cellObjects, 2 * cellObjectCount);
         }
         return cellObjectCount++;
     }
@@ -452,6 +606,11 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
     }
 
     private void storeCellObject(int index, Cell cell, int objectIndex) {
+        setCellObject(index, cell, objectIndex);
+        countCell(index, 1);
+    }
+
+    private void setCellObject(int index, Cell cell, int objectIndex) {
         cellObjects[objectIndex] = cell;
         setFields(
                 index,
@@ -461,7 +620,6 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
                 cell.payloadOffset(),
                 cell.payloadLength(),
                 NO_STAMP);
-        countCell(index, 1);
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -495,6 +653,8 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
             tombstoneCount += sign;
             return;
         }
+        liveMask ^= ColumnSet.getLowBit(getColumnId(index));
+        largeMask |= kind == Cell.Kind.LARGE ? ColumnSet.getFoldedBit(getColumnId(index)) : 0;
         encodedBytes += sign * CellSection.getCellBytes(getColumnId(index), length);
         boolean isStoredApart = kind == Cell.Kind.LARGE || kind == Cell.Kind.BASE_REFERENCE;
         valueBytes += (long) sign

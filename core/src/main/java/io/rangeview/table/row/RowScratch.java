@@ -20,6 +20,7 @@ public final class RowScratch {
     private final ScratchBuffer oldViewBuffer;
     private final ScratchBuffer newViewBuffer;
     private final StampWriter stampWriter = new StampWriter();
+    private final StampTable stampTable = new StampTable();
     private int takenTableCount;
 
     private RowScratch(int tableCount, int bufferBytes) {
@@ -54,6 +55,11 @@ public final class RowScratch {
     /** Returns space for the view records of the old or the new version of one row. */
     ScratchBuffer getViewBuffer(boolean isOldVersion) {
         return isOldVersion ? oldViewBuffer : newViewBuffer;
+    }
+
+    StampTable takeStampTable() {
+        stampTable.clearStamps();
+        return stampTable;
     }
 
     StampWriter takeStampWriter() {

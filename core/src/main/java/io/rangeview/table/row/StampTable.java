@@ -20,6 +20,14 @@ final class StampTable {
 
     private int stampCount;
 
+    /** Prepares the table for another record. */
+    void clearStamps() {
+        stampCount = 0;
+        if (stamps.length > 0) {
+            stamps = NO_STAMPS;
+        }
+    }
+
     /** Reads a reference, and returns the offset of its stamp in the array of {@code reader}, or {@link RowImage#NO_STAMP}. */
     int readNullableOffset(ByteReader reader) {
         int number = readNumber(reader);

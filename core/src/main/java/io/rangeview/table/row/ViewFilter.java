@@ -51,9 +51,14 @@ final class ViewFilter {
                 .toList();
     }
 
-    /** Returns whether any of {@code columnIds} is a key or filter column. */
-    boolean dependsOnColumns(BitSet columnIds) {
-        return columnIds.intersects(requiredColumnIds) || columnIds.intersects(nullColumnIds);
+    /** Returns the {@linkplain ColumnSet folded mask} of the key and filter columns. */
+    long computeColumnMask() {
+        return new ColumnSet(requiredColumnIds).getFoldedMask() | new ColumnSet(nullColumnIds).getFoldedMask();
+    }
+
+    /** Returns whether each row that has every key column of the view matches. */
+    boolean isImpliedByKey() {
+        return valueFilters.isEmpty() && nullColumnIds.isEmpty();
     }
 
     boolean dependsOnColumn(int columnId) {

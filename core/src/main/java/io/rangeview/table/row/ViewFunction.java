@@ -42,6 +42,15 @@ public final class ViewFunction {
     private final BitSet keyColumnIds = new BitSet();
     private final BitSet baseKeyColumnIds = new BitSet();
     private final ViewFilter filter;
+    private final boolean hasFilter;
+    private final boolean hasNullFilter;
+
+    /** With the next, a {@linkplain ColumnSet folded mask}. It has the columns that decide the key and existence of a view row. */
+    private final long keyMask;
+
+    /** It has all columns that a view row depends on. */
+    private final long dependencyMask;
+
     private final boolean needsKeySuffix;
     private final boolean hasMutableClustering;
     private final boolean hasMutablePartitionKey;
@@ -57,6 +66,10 @@ public final class ViewFunction {
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
+        this.hasFilter = !filter.isImpliedByKey();
+        this.hasNullFilter = filter.dependsOnExpiry();
+        this.keyMask = filter.computeColumnMask();
+        this.dependencyMask = keyMask | plan.getSelectedMask();
         this.needsKeySuffix = needsKeySuffix(baseTable, view);
         this.hasMutableClustering = hasMutableClustering(baseTable, view);
         this.hasMutablePartitionKey = hasMutablePartitionKey(baseTable, view);
@@ -124,7 +137,7 @@ public final class ViewFunction {
 
     /** Returns whether the {@code WHERE} clause has {@code IS NULL}, so that a deletion or a TTL can insert a view row. */
     public boolean hasNullFilter() {
-        return filter.dependsOnExpiry();
+        return hasNullFilter;
     }
 
     /** Returns whether the view stores the value of a large cell of the column. */
@@ -209,15 +222,15 @@ public final class ViewFunction {
     /**
      * Returns what {@link #deriveKey} would, from its result for an earlier version of {@code input}.
      *
-     * @param changedColumnIds includes each column whose value differs between the versions
+     * @param editedMask as in {@link RowImage#getEditedMask}
      */
-    public byte @Nullable [] deriveNextKey(byte @Nullable [] oldKey, BitSet changedColumnIds, ViewInput input) {
-        return filter.dependsOnColumns(changedColumnIds) || filter.dependsOnExpiry() ? deriveKey(input) : oldKey;
+    public byte @Nullable [] deriveNextKey(byte @Nullable [] oldKey, long editedMask, ViewInput input) {
+        return (editedMask & keyMask) != 0 || hasNullFilter ? deriveKey(input) : oldKey;
     }
 
-    /** Returns whether the value of any of {@code columnIds} can change a view row. */
-    public boolean dependsOnColumns(BitSet columnIds) {
-        return plan.selectsAnyColumn(columnIds) || filter.dependsOnColumns(columnIds);
+    /** Returns false only if no value of the columns in {@code editedMask}, as in {@link RowImage#getEditedMask}, can change a view row. */
+    public boolean mayDependOnColumns(long editedMask) {
+        return (editedMask & dependencyMask) != 0;
     }
 
     /** Returns whether a value of {@code row} is too long for this view's key. */
@@ -240,7 +253,7 @@ public final class ViewFunction {
 
     private boolean matchesFilter(BaseRow row, ValueLoader loader) {
         try {
-            return filter.matchesRow(row, loader);
+            return !hasFilter || filter.matchesRow(row, loader);
         } catch (InvalidValueException exception) {
             throw new DriftException("a stored value that the view filters is invalid: " + exception.getMessage());
         }

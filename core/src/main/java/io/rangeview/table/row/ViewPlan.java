@@ -11,9 +11,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of one view's keys and records at one schema version. It copies their bytes from a {@link RowImage}. Immutable. */
@@ -28,7 +26,9 @@ final class ViewPlan {
     private final boolean hasPlainPartitionKey;
 
     /** Null for all stored cells. */
-    private final @Nullable BitSet selectedColumnIds;
+    private final @Nullable ColumnSet selectedColumns;
+
+    private final ColumnSet keyColumns;
 
     private final boolean referencesLargeCells;
 
@@ -39,38 +39,32 @@ final class ViewPlan {
         this.clusteringColumns = view.clusteringKey().toArray(Column[]::new);
         this.hasPlainPartitionKey = partitionKeyIds.length == 1 && !PartitionKeys.hasFields(view);
         this.referencesLargeCells = definition.referencesLargeCells();
-        BitSet columnIds = new BitSet();
-        view.getColumns().forEach(column -> columnIds.set(column.id()));
-        this.selectedColumnIds = definition.includesAllColumns() ? null : columnIds;
+        this.selectedColumns = definition.includesAllColumns() ? null : ColumnSet.ofColumns(view.getColumns());
+        this.keyColumns = ColumnSet.ofColumns(view.getPrimaryKey());
     }
 
     boolean isSelectedColumn(int columnId) {
-        return selectedColumnIds == null || selectedColumnIds.get(columnId);
+        return selectedColumns == null || selectedColumns.containsColumn(columnId);
     }
 
-    boolean selectsAnyColumn(BitSet columnIds) {
-        return selectedColumnIds == null || columnIds.intersects(selectedColumnIds);
+    /** Returns the {@linkplain ColumnSet folded mask} of the selected columns. */
+    long getSelectedMask() {
+        return selectedColumns == null ? -1 : selectedColumns.getFoldedMask();
     }
 
     /** Returns whether both views store the same cells of each base row that both contain. */
     boolean hasSelectionOf(ViewPlan other) {
+        if (selectedColumns == null) {
+            return referencesLargeCells == other.referencesLargeCells && other.selectedColumns == null;
+        }
         return referencesLargeCells == other.referencesLargeCells
-                && Objects.equals(selectedColumnIds, other.selectedColumnIds);
+                && other.selectedColumns != null
+                && selectedColumns.hasColumnsOf(other.selectedColumns);
     }
 
     /** Returns whether no key column of the view is null in {@code cells}. */
     boolean hasKeyCells(RowImage cells) {
-        for (int columnId : partitionKeyIds) {
-            if (cells.findLiveIndex(columnId) < 0) {
-                return false;
-            }
-        }
-        for (Column column : clusteringColumns) {
-            if (cells.findLiveIndex(column.id()) < 0) {
-                return false;
-            }
-        }
-        return true;
+        return cells.hasLiveCells(keyColumns);
     }
 
     /** Returns a writer with the view's {@linkplain RowKeys row key}. Requires {@link #hasKeyCells}. */
@@ -112,7 +106,7 @@ final class ViewPlan {
     /** Writes the record of a {@link ViewRow}, and returns whether it has a large cell. */
     boolean writeRecord(RowImage cells, @Nullable RowExpiry expiry, long baseToken, ByteWriter writer) {
         writer.ensureCapacity(cells.estimateSectionBytes(referencesLargeCells) + Integer.BYTES);
-        boolean hasLargeCell = cells.writeSection(false, expiry, selectedColumnIds, referencesLargeCells, writer);
+        boolean hasLargeCell = cells.writeSection(false, expiry, selectedColumns, referencesLargeCells, writer);
         ViewRow.writeBaseToken(baseToken, writer);
         return hasLargeCell;
     }

@@ -79,7 +79,7 @@ public final class PendingDeleteTracker {
     }
 
     private void updatePartitions(List<KeyRange> keptRanges) {
-        Collection<PendingDelete> deletes = state.getPendingWork().getDeletes();
+        Collection<PendingDelete> deletes = state.getPendingDeletes();
         Partitions current = partitions;
         if (deletes.isEmpty() && current.keyRanges().isEmpty()) {
             return;

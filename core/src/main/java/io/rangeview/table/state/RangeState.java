@@ -3,6 +3,7 @@ package io.rangeview.table.state;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
@@ -20,6 +21,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.entry.BaseTable;
@@ -33,6 +35,7 @@ import io.rangeview.table.recent.AttemptMarks;
 import io.rangeview.table.recent.RecentWrites;
 import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -87,6 +90,9 @@ public final class RangeState {
 
     /** False only if no column drop or truncation is deferred. It spares each entry the cache misses of both. */
     private boolean mayHaveDeferredChanges = true;
+
+    /** As {@link #mayHaveUnfinishedWork()}. */
+    private boolean mayHaveUnfinishedWork = true;
 
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
 
@@ -354,6 +360,31 @@ public final class RangeState {
         return pendingWork;
     }
 
+    /**
+     * Returns false only if the range has no intent, unfinished delete or logged batch, and no deferred truncation. A write then needs
+     * none of their objects, each of which would be a cache miss.
+     */
+    public boolean mayHaveUnfinishedWork() {
+        assert mayHaveUnfinishedWork || !hasUnfinishedWork() : "range " + keyspace.range() + " has unexpected work";
+        return mayHaveUnfinishedWork;
+    }
+
+    /** Call this before an entry does anything but apply a write. It holds until the end of that entry. */
+    public void expectUnfinishedWork() {
+        mayHaveUnfinishedWork = true;
+    }
+
+    private boolean hasUnfinishedWork() {
+        return intents.hasIntents()
+                || !pendingWork.getDeletes().isEmpty()
+                || pendingWork.getBatchCount() > 0
+                || hasDeferredTruncations();
+    }
+
+    public Collection<PendingDelete> getPendingDeletes() {
+        return mayHaveUnfinishedWork() ? pendingWork.getDeletes() : List.of();
+    }
+
     public SessionTable getSessions() {
         return sessions;
     }
@@ -389,6 +420,7 @@ public final class RangeState {
     }
 
     public void addPendingDelete(PendingDelete pendingDelete) {
+        expectUnfinishedWork();
         pendingWork.addDelete(pendingDelete);
         needsCheckpoint = true;
     }
@@ -506,10 +538,12 @@ public final class RangeState {
         leaderTimeMicros = micros;
     }
 
-    public void addEntry(Entry entry, EntryChanges changes) {
+    /** @param recentWriteEncoding that of the {@link EntryChanges#recentWrite}, if there is one */
+    public void addEntry(Entry entry, EntryChanges changes, ByteSlice recentWriteEncoding) {
         position = position.advance(entry);
         needsCheckpoint |= entry.type() == EntryType.MEMBERSHIP;
-        addChanges(changes);
+        addChanges(changes, recentWriteEncoding);
+        mayHaveUnfinishedWork = mayHaveUnfinishedWork && hasUnfinishedWork();
     }
 
     public void addChangeLogBytes(long byteCount) {
@@ -522,14 +556,17 @@ public final class RangeState {
             throw new CorruptionException("the change log of range " + keyspace.range() + " continues at index "
                     + record.firstIndex() + " after index " + position.index());
         }
-        record.entries().forEach(this::addChanges);
+        for (EntryChanges changes : record.entries()) {
+            RecentWrite write = changes.recentWrite();
+            addChanges(changes, write == null ? new ByteSlice() : new ByteSlice(write.toBytes()));
+        }
         record.listIntentChanges().forEach(intents::replayChanges);
         position = new AppliedPosition(record.getLastIndex(), record.lastTerm(), position.membership());
         leaderTimeMicros = record.leaderTimeMicros();
         changeLogBytes += encodedRecord.length;
     }
 
-    private void addChanges(EntryChanges changes) {
+    private void addChanges(EntryChanges changes, ByteSlice recentWriteEncoding) {
         chain = changes.chain();
         if (changes.outcome() != null) {
             sessions.addOutcome(changes.outcome());
@@ -538,7 +575,7 @@ public final class RangeState {
             }
         }
         if (changes.recentWrite() != null) {
-            recentWrites.addWrite(changes.recentWrite());
+            recentWrites.addWrite(changes.recentWrite(), recentWriteEncoding);
         }
         if (changes.attemptMark() != null) {
             attemptMarks.addMark(changes.attemptMark());

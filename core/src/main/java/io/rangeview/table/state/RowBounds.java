@@ -32,10 +32,18 @@ public final class RowBounds implements Encodable {
     private final Set<Integer> hugeRowTableIds = new TreeSet<>();
     private final TimestampMaxima maxTimestampsByWriter = new TimestampMaxima();
     private boolean isComplete = true;
-    private boolean isChanged;
+    private volatile boolean isChanged;
+
+    /** No write with a higher timestamp can be refused. It spares each write the lock and the collections. */
+    private volatile long maxRefusedMicros;
 
     /** Returns whether a stored row of the table may be so large, or have so high a timestamp, that it refuses a write. */
-    public synchronized boolean mayRefuseWrite(int tableId, WriteTimestamp timestamp) {
+    public boolean mayRefuseWrite(int tableId, WriteTimestamp timestamp) {
+        long micros = timestamp.source() == WriteTimestamp.Source.DRIVER ? timestamp.micros() : Long.MAX_VALUE;
+        return micros <= maxRefusedMicros && checkBounds(tableId, timestamp);
+    }
+
+    private synchronized boolean checkBounds(int tableId, WriteTimestamp timestamp) {
         return !isComplete
                 || (!hugeRowTableIds.isEmpty() && hugeRowTableIds.contains(tableId))
                 || (timestamp.source() == WriteTimestamp.Source.DRIVER
@@ -51,12 +59,16 @@ public final class RowBounds implements Encodable {
     public synchronized void markComplete() {
         isComplete = true;
         isChanged = true;
+        updateSummary();
     }
 
     public void addRowSize(byte[] key, BaseRow row) {
         if (row.getValueBytes() > MAX_ORDINARY_BYTES) {
             synchronized (this) {
-                isChanged |= hugeRowTableIds.add(RowKeys.getTableId(key));
+                if (hugeRowTableIds.add(RowKeys.getTableId(key))) {
+                    isChanged = true;
+                    updateSummary();
+                }
             }
         }
     }
@@ -89,26 +101,39 @@ public final class RowBounds implements Encodable {
         readHugeRowTables(reader);
         isComplete = reader.readBoolean();
         maxTimestampsByWriter.readMaxima(reader);
+        updateSummary();
     }
 
     /** Reads all that release 0.3.0 stored. */
     synchronized void readHugeRowTables(ByteReader reader) {
         hugeRowTableIds.addAll(reader.readList(ByteReader::readVarInt));
+        updateSummary();
     }
 
     public synchronized void markIncomplete() {
         isComplete = false;
+        updateSummary();
     }
 
-    /** Returns whether the bounds have changed since the last call. */
-    synchronized boolean takeChange() {
-        boolean wasChanged = isChanged;
+    /** Returns whether the bounds have changed since the last call. The caller must encode them afterwards. */
+    boolean takeChange() {
+        if (!isChanged) {
+            return false;
+        }
         isChanged = false;
-        return wasChanged;
+        return true;
+    }
+
+    /** Requires the lock. */
+    private void updateSummary() {
+        maxRefusedMicros = isComplete && hugeRowTableIds.isEmpty()
+                ? maxTimestampsByWriter.getMaxMicrosOfAllKeys()
+                : Long.MAX_VALUE;
     }
 
     synchronized void removeDroppedTables(Schema schema) {
         hugeRowTableIds.removeIf(tableId -> !InternalTables.isStored(tableId, schema));
+        updateSummary();
     }
 
     private void addStamp(@Nullable Stamp stamp, long nowMicros) {
@@ -120,6 +145,7 @@ public final class RowBounds implements Encodable {
             if (stamp.micros() > maxTimestampsByWriter.getMaxMicros(writerBits)) {
                 maxTimestampsByWriter.addTimestamp(writerBits, stamp.micros(), nowMicros);
                 isChanged = true;
+                updateSummary();
             }
         }
     }

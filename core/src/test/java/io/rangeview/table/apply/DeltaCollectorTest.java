@@ -3,6 +3,7 @@ package io.rangeview.table.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.ByteSlice;
+import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.table.edit.ApplyBudget;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,8 @@ final class DeltaCollectorTest {
     private static final int LARGE_BYTES = FeedRow.MAX_PLAIN_BYTES + 1;
 
     private final ApplyBudget budget = new ApplyBudget(_ -> {});
-    private final DeltaCollector collector = new DeltaCollector(budget);
+    private final ScratchBuffer buffer = new ScratchBuffer(1024);
+    private DeltaCollector collector = new DeltaCollector(budget, buffer);
     private final byte[] scratch = new byte[LARGE_BYTES];
 
     @Test
@@ -30,12 +32,12 @@ final class DeltaCollectorTest {
     }
 
     @Test
-    void deltasOutliveTheReuseOfTheCollectorAndOfTheCallersBuffer() {
+    void deltasOutliveTheReuseOfBothBuffers() {
         addRow(1, 10);
         addRow(2, LARGE_BYTES);
         collector.commitDeltas();
         ViewDeltas firstDeltas = collector.getDeltas();
-        collector.reset(budget);
+        collector = new DeltaCollector(budget, buffer);
         addRow(3, 10);
         addRow(4, LARGE_BYTES);
 

@@ -79,6 +79,11 @@ public final class EvictedListEdits implements Encodable {
         }
     }
 
+    /** Returns whether {@link #addWrite} can change anything for a write without list accesses. */
+    public boolean hasValueRemovals() {
+        return removalBytes != 0;
+    }
+
     public void addWrite(RecentWrite write) {
         if (write.writerId() == 0 || !write.isApplied() || (removalBytes == 0 && !write.hasListAccess())) {
             return;
