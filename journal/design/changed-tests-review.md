@@ -36,4 +36,4 @@ Two defects were found, each reproduced by a test and then fixed:
 The tests of an entry between the two scans, and of the refusal of writes, fail without the code that they cover.
 Reading found no outcome that depends on slices, none stored before version 8, and no path that changes a table's digest without its slices. A wrong guess: expiry of a missing row is not missed, because apply reports it as drift.
 
-**[Open](../bugs/drift/sole-survivor-misses-refused-write.md):** if all unconfirmed entries are refused writes, the chain is unchanged and the survivor scans nothing, as in 0.5.0. It can then miss the write of defect 2.
+**[Fixed later](../bugs/drift/sole-survivor-misses-refused-write.md):** if all unconfirmed entries are refused writes, the chain is unchanged and the survivor scans nothing, as in 0.5.0. It can then miss the write of defect 2.

@@ -111,9 +111,6 @@ final class BaseScrub {
                         .forEach(view -> digests.removeView(view.getView().id()));
             }
             replicaDigests.finishTracking(tracker, outcome == Outcome.CLEAN ? digests : null);
-            if (outcome == Outcome.CLEAN && driftedTableIds.isEmpty()) {
-                replica.fillSliceDigests(scan.getRecordBytesByTableId());
-            }
             boolean hasDriftMarks = !driftedTableIds.isEmpty() && outcome != Outcome.NOT_SERVING;
             callback.accept(new Result(hasDriftMarks ? Outcome.DRIFTED : outcome, scan.getScannedBytes()));
         });

@@ -5,6 +5,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.edit.ReadPartitions;
 import java.util.List;
 import java.util.Set;
 
@@ -27,7 +28,8 @@ public record AppliedBatch(
         long firstDeltaTimeMicros,
         List<PartitionWrite> cancellations,
         List<WriteId> rowDependentIds,
-        Set<Integer> conditionTableIds) {
+        Set<Integer> conditionTableIds,
+        ReadPartitions readPartitions) {
     /** A live frame holds the deltas of one batch, and only a catch-up can divide them. */
     public static final long MAX_DELTA_BYTES = 16 << 20;
 
@@ -53,6 +55,7 @@ public record AppliedBatch(
                         firstDeltaTimeMicros,
                         cancellations,
                         rowDependentIds,
-                        conditionTableIds);
+                        conditionTableIds,
+                        readPartitions);
     }
 }

@@ -180,7 +180,8 @@ public final class BatchApplier {
                 firstDeltaTimeMicros,
                 writeApplier.getCancellations(),
                 writeApplier.getRowDependentIds(),
-                writeApplier.getConditionTableIds());
+                writeApplier.getConditionTableIds(),
+                buffer.getReadPartitions());
     }
 
     private EntryChanges applyEntry(Entry entry, ChangeLogRecordWriter recordWriter) {

@@ -41,7 +41,9 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         /** With witnesses: up to this index, the replica has merged every write after the verified index into its rows. */
         MERGED_INDEX,
         /** From feature version 7: the candidates for a missed update among the trimmed entries that no majority had verified. */
-        TRIMMED_CANDIDATES
+        TRIMMED_CANDIDATES,
+        /** From feature version 8: the digests of the token slices of large tables, at an earlier index. */
+        SLICE_DIGESTS
     }
 
     public RangeBounds getBounds() {

@@ -82,8 +82,11 @@ public final class DriftDetector {
          */
         void startAudit(long majorityIndex);
 
-        /** Confirms the leadership, lists the unmerged candidates after {@link #getMajorityIndex} and calls {@link #handlePassedEntryAudit} if there is none. It scans the rows first if unconfirmed entries have changed any. */
+        /** Confirms the leadership, lists the unmerged candidates after {@link #getMajorityIndex} and calls {@link #handlePassedEntryAudit} if there is none. It first checks the rows that unconfirmed entries have read. */
         void startEntryAudit();
+
+        /** Checks the rows that the applied entries have read, and then calls {@link #handleAuditedChain}. */
+        void auditAppliedChain();
 
         /** Closes the replica, and replaces its rows with a snapshot. */
         void discardRows(String cause);
@@ -245,11 +248,16 @@ public final class DriftDetector {
         reportedIndex = index;
         if (isOnlyVoter()) {
             addMatch(nodeId, new Match(index, chain));
-        } else if (survivor.isActive()
-                && mayServeAlone()
-                && local.getLastUnmergedCandidateIndex() <= getConfirmedIndex()) {
+        } else if (survivor.isServing()) {
+            actions.auditAppliedChain();
+        }
+    }
+
+    /** Takes the replica's chain at an index up to which no unconfirmed entry has read a drifted row. */
+    public void handleAuditedChain(long index, long chain) {
+        if (mayServeAlone() && local.getLastUnmergedCandidateIndex() <= getConfirmedIndex()) {
             long previousIndex = getVerifiedIndex();
-            survivor.handleOwnChain(new Match(index, chain));
+            survivor.handleAuditedChain(new Match(index, chain));
             reportVerifiedAfter(previousIndex);
         }
     }

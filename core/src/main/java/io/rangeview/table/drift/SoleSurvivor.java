@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * inactive -> auditing  entries are unconfirmed, and it is fenced, or it leads and the other replicas are unreachable or have reported no chain for 2 s
  * auditing -> serving   it has obtained a read index, no entry since the last match of a majority is an unmerged candidate,
- *                       and the rows match their digests if unconfirmed entries have changed any
+ *                       and the rows that unconfirmed entries have read match their digests. Each later entry is served after the same checks
  * any      -> inactive  another replica has matched all that it had served a tick ago, or it may no longer serve alone
  * </pre>
  *
@@ -78,8 +78,8 @@ final class SoleSurvivor {
         }
     }
 
-    /** Takes a chain up to which the replica has applied no further unmerged candidate. */
-    void handleOwnChain(Match chain) {
+    /** Takes a chain up to which the replica has read no drifted row, and has applied no further unmerged candidate. */
+    void handleAuditedChain(Match chain) {
         if (stage == Stage.SERVING) {
             servedChain = chain;
         }

@@ -40,6 +40,7 @@ public final class RowBuffer {
 
     private @Nullable Index index;
     private final RowScratch scratch;
+    private final ReadPartitions readPartitions = new ReadPartitions();
     private @Nullable WriteSet writes;
     private @Nullable LargeCellKeys lastCellKeys;
 
@@ -76,7 +77,12 @@ public final class RowBuffer {
         return budget;
     }
 
+    public ReadPartitions getReadPartitions() {
+        return readPartitions;
+    }
+
     public byte @Nullable [] getRecord(byte[] key) {
+        readPartitions.addKey(key);
         RowMutation mutation = findMutation(key);
         return mutation == null ? store.get(Family.ROWS, key) : mutation.record();
     }
@@ -96,6 +102,7 @@ public final class RowBuffer {
      * list also ends with the first key that follows {@link #MAX_LISTED_KEY_BYTES} of others.
      */
     public List<byte[]> listKeys(KeyRange keys, int maxCount) {
+        readPartitions.addKey(keys.start());
         NavigableMap<byte[], RowMutation> lastMutations = updateIndex().lastMutations();
         long maxBytes = budget.hasLimits() ? MAX_LISTED_KEY_BYTES : Long.MAX_VALUE;
         NavigableSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
@@ -136,6 +143,7 @@ public final class RowBuffer {
     }
 
     public void addMutation(RowMutation mutation) {
+        readPartitions.addKey(mutation.key());
         if (unindexedCount == MAX_UNINDEXED_COUNT) {
             updateIndex();
         } else if (unindexedCount == unindexedMutations.length) {

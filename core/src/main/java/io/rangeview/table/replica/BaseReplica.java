@@ -36,7 +36,6 @@ import io.rangeview.table.state.RangeState;
 import io.rangeview.table.state.RowBounds;
 import io.rangeview.table.transaction.IntentMonitor;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -202,11 +201,6 @@ public final class BaseReplica {
     /** Returns the columns of the table that have held a large cell up to the applied index, or later. */
     public List<Integer> getLargeColumnIds(int tableId) {
         return state.getLargeColumns().getColumnIds(tableId);
-    }
-
-    /** Starts to give the large tables their slice digests. {@code bytesByTableId} has the sizes of their keys and records. */
-    public void fillSliceDigests(Map<Integer, Long> bytesByTableId) {
-        SliceFiller.fillTables(environment, this, state, bytesByTableId);
     }
 
     public RowBounds getRowBounds() {
@@ -699,6 +693,7 @@ public final class BaseReplica {
         inDoubtRows.addRecord(
                 record,
                 schema.getSchema().version() != state.getSchema().getSchema().version());
+        verifier.addBatch(batch);
         position = batch.position();
         schema = state.getSchema();
         publishChangeLogExtent();

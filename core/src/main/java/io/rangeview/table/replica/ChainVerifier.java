@@ -1,11 +1,10 @@
 package io.rangeview.table.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.drift.DriftDetector;
@@ -13,7 +12,6 @@ import io.rangeview.table.drift.FollowerLag;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +43,7 @@ public final class ChainVerifier {
     private final IndexWaiters waiters = new IndexWaiters();
     private final FollowerLag followerLag = new FollowerLag();
     private final DriftDetector detector;
+    private final SurvivorAudit survivorAudit;
     private final long openingIndex;
     private long observedIndex;
     private long checkedIndex;
@@ -54,24 +53,12 @@ public final class ChainVerifier {
     private long lastMajorityNanos;
     private boolean hasLoggedDispute;
     private long loggedMissedIndex;
-    private boolean isSurvivorScanRunning;
-
-    /**
-     * The only chain that a sole survivor may serve, if its last audit has not scanned all rows. Only a scan of all rows clears it, because a
-     * cancelled audit can still report that it has passed.
-     */
-    private @Nullable Long unscannedChain;
-
-    /** Whether the scan of all rows is running that follows a scan of slices. */
-    private boolean isFullScanRunning;
-
-    /** The confirmed index during the last such scan that has passed, or -1. */
-    private long fullScanConfirmedIndex = -1;
 
     ChainVerifier(ReplicaEnvironment environment, ChainSender sender, BaseReplica replica, ReplicaObserver observer) {
         this.environment = environment;
         this.runtime = environment.runtime();
         this.detector = new DriftDetector(runtime.nodeId(), new ReplicaState(), new DetectorActions());
+        this.survivorAudit = new SurvivorAudit(environment, replica, detector);
         this.sender = sender;
         this.replica = replica;
         this.observer = observer;
@@ -125,6 +112,11 @@ public final class ChainVerifier {
         return followerLag.getLagNanos(runtime.getNowNanos());
     }
 
+    /** Call this before the replica advances its applied index to the end of {@code batch}. */
+    void addBatch(AppliedBatch batch) {
+        survivorAudit.addBatch(batch);
+    }
+
     /** Announces the chain after a batch with view deltas, unless a check has. Its recipients do the same, or reply if they have not. */
     void announceChain() {
         startCheckIfAwaited();
@@ -154,6 +146,7 @@ public final class ChainVerifier {
         long nowNanos = runtime.getNowNanos();
         waiters.failExpired(nowNanos);
         detector.handleTick(nowNanos);
+        survivorAudit.handleTick();
         boolean isMajorityOverdue = replica.getAppliedIndex() > detector.getMajorityIndex()
                 && nowNanos - lastMajorityNanos >= MAJORITY_CHECK_INTERVAL_NANOS;
         // The reply to a damaged replica shows whether another one can replace it.
@@ -216,16 +209,8 @@ public final class ChainVerifier {
         if (index > getVerifiedIndex()) {
             followerLag.recordReport(index, runtime.getNowNanos());
         }
-        if (unscannedChain != null && unscannedChain != chain && detector.isServingAlone()) {
-            detector.cancelEntryAudit();
-        }
         detector.handleOwnChain(index, chain);
         return createReport(kind, index, chain);
-    }
-
-    /** Returns whether a sole survivor has checked only some slices, so that a write would suspend its reads until another audit. */
-    boolean isScanningAllRows() {
-        return isFullScanRunning;
     }
 
     private boolean mayWithholdAnnouncement() {
@@ -385,56 +370,15 @@ public final class ChainVerifier {
             replica.getRaftGroup().requestFencedReadIndex(readIndex -> {
                 if (readIndex < 0 || replica.isClosed()) {
                     detector.cancelEntryAudit();
-                } else if (replica.getAppliedChain() == detector.getConfirmedChain()) {
-                    unscannedChain = replica.getAppliedChain();
-                    auditEntries();
-                } else if (!isSurvivorScanRunning) {
-                    isSurvivorScanRunning = true;
-                    new SelfCheck(environment, replica.getStore(), replica.getMember(), this::handleSurvivorScan)
-                            .startSliceScan(detector.getConfirmedIndex(), detector.getConfirmedChain());
+                } else {
+                    survivorAudit.startAudit(this::auditEntries);
                 }
             });
         }
 
-        /** A write to a drifted row gives wrong view deltas, and only the table's digest shows that without another replica. */
-        private void handleSurvivorScan(SelfCheck.@Nullable Result check) {
-            isSurvivorScanRunning = false;
-            if (!reportIfDamaged(check) && detector.isSoleSurvivor()) {
-                if (requireNonNull(check).isPartial() && fullScanConfirmedIndex != detector.getConfirmedIndex()) {
-                    unscannedChain = check.state().getChain();
-                    startFullScan();
-                } else {
-                    unscannedChain = null;
-                }
-                auditEntries();
-            }
-        }
-
-        /** Lets later entries, which may change any slice, be served without another audit. */
-        private void startFullScan() {
-            if (isFullScanRunning) {
-                return;
-            }
-            isFullScanRunning = true;
-            long confirmedIndex = detector.getConfirmedIndex();
-            new SelfCheck(environment, replica.getStore(), replica.getMember(), check -> {
-                        isFullScanRunning = false;
-                        if (!reportIfDamaged(check) && confirmedIndex == detector.getConfirmedIndex()) {
-                            fullScanConfirmedIndex = confirmedIndex;
-                            unscannedChain = null;
-                        }
-                    })
-                    .startSurvivorScan();
-        }
-
-        /** Returns whether {@code check} has failed or the replica has closed. */
-        private boolean reportIfDamaged(SelfCheck.@Nullable Result check) {
-            boolean isDamaged = check == null || !check.damagedTables().isEmpty();
-            if (isDamaged && !replica.isClosed()) {
-                replica.reportDrift(
-                        "no other replica confirms its last entries, and its rows do not match their digests");
-            }
-            return isDamaged || replica.isClosed();
+        @Override
+        public void auditAppliedChain() {
+            survivorAudit.requestRound();
         }
 
         private void auditEntries() {

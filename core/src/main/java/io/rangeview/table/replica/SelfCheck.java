@@ -9,13 +9,14 @@ import io.rangeview.table.drift.StaleCheckpoint;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.image.ImageLogGaps;
 import io.rangeview.table.snapshot.RangeScan;
-import io.rangeview.table.snapshot.SliceCheck;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.transport.transfer.ChunkSource;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the state of a closed replica from its store, and compares each table's rows with their digest. */
@@ -27,18 +28,12 @@ final class SelfCheck {
     private final Set<Integer> damagedTableIds = new TreeSet<>();
 
     private boolean hasImageGap;
-    private boolean isSurvivorScan;
+    private boolean skipsLargeCells;
+    private MaintenancePriority priority = MaintenancePriority.RESTORE;
+    private IntPredicate tableFilter = _ -> true;
+    private BooleanSupplier isCancelled = () -> false;
 
-    /** With {@link #confirmedChain}, the last entry whose slices need no check. Negative for a scan of all rows. */
-    private long confirmedIndex = -1;
-
-    private long confirmedChain;
-
-    /** Null unless the scan omits the tables that have slice digests. */
-    private @Nullable SliceCheck sliceCheck;
-
-    /** @param isPartial whether it has read only some slices of a table */
-    record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap, boolean isPartial) {}
+    record Result(RangeState state, DamagedTables damagedTables, boolean hasImageGap) {}
 
     /** {@code callback} gets null if the store has no state that describes its rows. It is not called once the member has closed. */
     SelfCheck(ReplicaEnvironment environment, Store store, RangeMember member, Consumer<@Nullable Result> callback) {
@@ -53,7 +48,10 @@ final class SelfCheck {
         member.getBarrier().submitExclusively(getWorkers(), this::openScan, opened -> {
             RangeScan scan = opened.value() == null ? null : opened.value().orElse(null);
             if (scan != null) {
-                continueScan(isSurvivorScan ? scan.skipLargeCells() : scan, isScanRequired);
+                scan.limitToTables(scan.getState().getSchema().listBaseTableIds().stream()
+                        .filter(tableFilter::test)
+                        .toList());
+                continueScan(skipsLargeCells ? scan.skipLargeCells() : scan, isScanRequired);
             } else if (!member.isClosed()) {
                 callback.accept(null);
             }
@@ -61,26 +59,23 @@ final class SelfCheck {
     }
 
     /**
-     * Starts the scan of a sole survivor. All views wait for it, so it is not paced, runs on the foreground workers, and reads neither
-     * large cells nor image logs.
+     * Starts a sole survivor's scan of the tables that pass {@code newTableFilter}, without their large cells and image logs. All views wait
+     * for an unpaced one, so that runs on the foreground workers. The callback does not run once {@code isNowCancelled} has returned true.
      *
      * <p>Invariant: that hides no wrong view delta. A row's record holds the hash of each of its large cells, so the table's digest covers
      * them, and whatever loads such a cell compares it with that hash.
      */
-    void startSurvivorScan() {
-        isSurvivorScan = true;
+    void startSmallCellScan(
+            MaintenancePriority newPriority, IntPredicate newTableFilter, BooleanSupplier isNowCancelled) {
+        skipsLargeCells = true;
+        priority = newPriority;
+        tableFilter = newTableFilter;
+        isCancelled = isNowCancelled;
         startCheck(true);
     }
 
-    /** As {@link #startSurvivorScan}, but of a large table it reads only what the {@link SliceCheck} of the later entries needs. */
-    void startSliceScan(long lastConfirmedIndex, long lastConfirmedChain) {
-        confirmedIndex = lastConfirmedIndex;
-        confirmedChain = lastConfirmedChain;
-        startSurvivorScan();
-    }
-
     private WorkerPool getWorkers() {
-        return isSurvivorScan
+        return priority == MaintenancePriority.UNPACED_COPY
                 ? environment.runtime().foregroundWorkers().withUrgency(Urgency.LOW)
                 : environment.runtime().backgroundWorkers();
     }
@@ -88,27 +83,14 @@ final class SelfCheck {
     private CheckedRead<Optional<RangeScan>> openScan() {
         SnapshotWriter.recoverStagedChunks(store, member.getKeyspace());
         return CheckedRead.run(() -> StaleCheckpoint.loadRecord(store, member.getKeyspace()) == null
-                ? RangeScan.open(store, member.getKeyspace()).map(this::prepareScan)
+                ? RangeScan.open(store, member.getKeyspace()).map(scan -> scan.shareSchema(member.getSchemaCache()))
                 : Optional.empty());
     }
 
-    private RangeScan prepareScan(RangeScan scan) {
-        scan.shareSchema(member.getSchemaCache());
-        if (confirmedIndex >= 0) {
-            // With a damaged change log, the scan reads all tables.
-            Optional<SliceCheck> check = CheckedRead.run(
-                            () -> SliceCheck.takeTables(scan, confirmedIndex, confirmedChain))
-                    .value();
-            sliceCheck = check == null ? null : check.orElse(null);
-        }
-        return scan;
-    }
-
     private void continueScan(RangeScan scan, boolean hasMoreRows) {
-        if (hasMoreRows && !member.isClosed()) {
+        boolean isAwaited = !member.isClosed() && !isCancelled.getAsBoolean();
+        if (hasMoreRows && isAwaited) {
             long startBytes = scan.getScannedBytes();
-            MaintenancePriority priority =
-                    isSurvivorScan ? MaintenancePriority.UNPACED_COPY : MaintenancePriority.RESTORE;
             getWorkers()
                     .submit(
                             () -> scanChunk(scan),
@@ -122,29 +104,19 @@ final class SelfCheck {
             return;
         }
         scan.close();
-        if (!member.isClosed()) {
-            callback.accept(
-                    new Result(scan.getState(), new DamagedTables(damagedTableIds), hasImageGap, sliceCheck != null));
+        if (isAwaited) {
+            callback.accept(new Result(scan.getState(), new DamagedTables(damagedTableIds), hasImageGap));
         }
     }
 
     private boolean scanChunk(RangeScan scan) {
-        SliceCheck slices = sliceCheck;
-        if (slices != null && slices.hasRemainingSlices()) {
-            if (CheckedRead.run(() -> slices.checkChunk(ChunkSource.CHUNK_BYTES))
-                            .value()
-                    == null) {
-                damagedTableIds.add(slices.skipTable());
-            }
-            return true;
-        }
         Boolean hasMore = CheckedRead.run(() -> scan.scanChunk(ChunkSource.CHUNK_BYTES, (_, _, _, _) -> {}))
                 .value();
         if (hasMore == null) {
             damagedTableIds.add(scan.skipTable());
             return true;
         }
-        if (!hasMore && !isSurvivorScan) {
+        if (!hasMore && !skipsLargeCells) {
             hasImageGap = !Boolean.FALSE.equals(
                     CheckedRead.run(() -> findImageGap(scan)).value());
         }

@@ -89,7 +89,9 @@ record StoredRange(
         KeyRange changeLogKeys = keyspace.getChangeLogKeys(firstIndex);
         writes.deleteRange(Family.CHANGE_LOG, changeLogKeys.start(), changeLogKeys.end());
         for (RangeKeyspace.StateRecord record : RangeKeyspace.StateRecord.values()) {
-            if (record != RangeKeyspace.StateRecord.PENDING_DRIFT_REPORT) {
+            // The change log keeps the slices valid through an incremental snapshot.
+            if (record != RangeKeyspace.StateRecord.PENDING_DRIFT_REPORT
+                    && (record != RangeKeyspace.StateRecord.SLICE_DIGESTS || firstIndex == 0)) {
                 writes.delete(Family.STATE, keyspace.getStateKey(record));
             }
         }

@@ -350,7 +350,9 @@ public final class WriteProposer {
         if (failure != null && outcome.refusedIndex() != 0) {
             Reply retry = new Reply.Retry(failure, environment.runtime().nodeId());
             answerWhenVerified(replica.getAppliedIndex(), retry, pending.callback());
-        } else if (failure != null || pending.kind() == WriteKind.CONDITIONAL) {
+        } else if (failure != null
+                || pending.kind() == WriteKind.CONDITIONAL
+                || (pending.kind().isRefusable() && replica.getDriftDetector().isSoleSurvivor())) {
             answerWhenVerified(replica.getAppliedIndex(), outcome.toReply(), pending.callback());
         } else {
             // An earlier write that this replica has missed can make the others refuse this one.
@@ -493,15 +495,12 @@ public final class WriteProposer {
                         group.getLeaderId());
     }
 
-    /** A sole survivor accepts writes once it has passed its audit and scanned all rows, and while a replacement logs them. */
+    /** A sole survivor accepts writes once it has passed its audit, and while a replacement logs them. */
     private boolean lacksSecondLog() {
         DriftDetector detector = replica.getDriftDetector();
         RaftGroup group = replica.getRaftGroup();
         return detector.isSoleSurvivor()
-                && !(detector.isServingAlone()
-                        && !replica.getVerifier().isScanningAllRows()
-                        && group.hasLoggingReplacement()
-                        && group.hasRoomForReplacementLog());
+                && !(detector.isServingAlone() && group.hasLoggingReplacement() && group.hasRoomForReplacementLog());
     }
 
     /** Proofs wait for a transaction's parts, so a prepare fails at once, and as a timeout, which also aborts an earlier attempt of it. */

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param remainingKeys null if no record follows
  */
-record HashedChunk(long digest, long byteCount, @Nullable KeyRange remainingKeys) {
+public record HashedChunk(
+        long digest, long byteCount, @Nullable KeyRange remainingKeys) {
     /** Hashes about {@code maxBytes} of the first records of {@code keys}. It reads no large cell, and blocks on the disk. */
-    static HashedChunk hashRows(StoreReader store, KeyRange keys, int maxBytes) {
+    public static HashedChunk hashRows(StoreReader store, KeyRange keys, int maxBytes) {
         long digest = 0;
         long byteCount = 0;
         try (StoreIterator rows = RowStorage.scanRows(store, keys)) {

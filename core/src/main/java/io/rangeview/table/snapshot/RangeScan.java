@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +48,7 @@ public final class RangeScan implements AutoCloseable {
     private byte[] startKey = new byte[0];
     private Set<Integer> damagedTableIds = Set.of();
     private boolean checksLargeCells = true;
-    private final Map<Integer, Long> recordBytesByTableId = new TreeMap<>();
     private long tableDigest;
-    private long tableRecordBytes;
     private long scannedBytes;
     private long nextChangeLogIndex;
 
@@ -104,11 +101,6 @@ public final class RangeScan implements AutoCloseable {
     /** Returns the state of the range in the snapshot. */
     public RangeState getState() {
         return state;
-    }
-
-    /** Returns the size of the keys and records, without large cells, of each table that the scan has finished. */
-    public Map<Integer, Long> getRecordBytesByTableId() {
-        return recordBytesByTableId;
     }
 
     public long getScannedBytes() {
@@ -191,7 +183,6 @@ public final class RangeScan implements AutoCloseable {
     public int skipTable() {
         closeRows();
         tableDigest = 0;
-        tableRecordBytes = 0;
         return remainingTableIds.removeFirst();
     }
 
@@ -259,7 +250,6 @@ public final class RangeScan implements AutoCloseable {
         byte[] record = scanner.getRecord();
         scannedBytes += key.length + record.length;
         tableDigest += Hashes.hashRow(key, record);
-        tableRecordBytes += key.length + record.length;
         BaseRow row = BaseRow.decodeLiveCells(record);
         visitor.visitRow(key, record, row, scanner);
         LargeCellKeys cellKeys = null;
@@ -282,8 +272,6 @@ public final class RangeScan implements AutoCloseable {
                     + state.getPosition().index());
         }
         remainingTableIds.removeFirst();
-        recordBytesByTableId.put(tableId, tableRecordBytes);
         tableDigest = 0;
-        tableRecordBytes = 0;
     }
 }

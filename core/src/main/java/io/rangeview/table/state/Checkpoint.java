@@ -28,8 +28,7 @@ record Checkpoint(
         byte[] attemptMarks,
         byte[] intents,
         List<DeferredColumnDrops.Drop> deferredDrops,
-        List<DeferredTruncations.Truncation> deferredTruncations,
-        List<SliceDigests.TableSlices> sliceDigests)
+        List<DeferredTruncations.Truncation> deferredTruncations)
         implements ProtobufMessage {
     /** The entry format that was current when the encoding of a part last changed. A new part needs no new version. */
     static final int VERSION = 6;

@@ -37,8 +37,6 @@ import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +65,6 @@ public final class RangeState {
     private final DeferredTruncations deferredTruncations = new DeferredTruncations();
     private final RowBounds rowBounds = new RowBounds();
     private final Int2ObjectHashMap<ImageLog.Boundary> imageLogEnds = new Int2ObjectHashMap<>();
-
-    /** Null until a table has slices. */
-    private @Nullable SliceDigests sliceDigests;
-
-    /** Null unless a fill is running. Then the deltas since its start, which are not stored. */
-    private @Nullable SliceDigests sliceFillDeltas;
 
     private SessionTable sessions = new SessionTable();
     private PendingWork pendingWork = new PendingWork();
@@ -158,7 +150,6 @@ public final class RangeState {
         state.intents.replayChanges(checkpoint.intents());
         state.deferredDrops.addDrops(checkpoint.deferredDrops());
         state.deferredTruncations.addTruncations(checkpoint.deferredTruncations());
-        checkpoint.sliceDigests().forEach(state::putSlices);
         state.pendingWork.setHasDueTruncation(state.findDueTruncation() != null);
         state.schema = state.extendSchema(RangeSchema.decodeSchema(encodedSchema));
         return state;
@@ -183,8 +174,7 @@ public final class RangeState {
                 attemptMarks.toBytes(),
                 intents.encodeState(),
                 deferredDrops.listDrops(),
-                deferredTruncations.listTruncations(),
-                sliceDigests == null ? List.of() : sliceDigests.listTables());
+                deferredTruncations.listTruncations());
         return checkpoint.encodeCheckpoint();
     }
 
@@ -297,54 +287,7 @@ public final class RangeState {
 
     void setTableDigest(int tableId, long digest) {
         tableDigests.addDelta(tableId, digest - getTableDigest(tableId));
-        removeSlices(otherId -> otherId == tableId);
         needsCheckpoint = true;
-    }
-
-    public @Nullable SliceDigests getSliceDigests() {
-        return sliceDigests;
-    }
-
-    public boolean isFillingSlices() {
-        return sliceFillDeltas != null;
-    }
-
-    /** Adds the digest deltas of all later entries to {@code deltas}, until {@link #finishSliceFill}. */
-    public void startSliceFill(SliceDigests deltas) {
-        sliceFillDeltas = deltas;
-    }
-
-    /**
-     * Keeps the slices of each table whose digest they add up to. The next batch stores them.
-     *
-     * @param startDigests the digests at the time of {@link #startSliceFill}, or null if they are unknown
-     */
-    public void finishSliceFill(@Nullable SliceDigests startDigests) {
-        SliceDigests deltas = requireNonNull(sliceFillDeltas);
-        sliceFillDeltas = null;
-        for (int tableId : deltas.listTableIds()) {
-            if (startDigests != null
-                    && startDigests.sumDigests(tableId) + deltas.sumDigests(tableId) == getTableDigest(tableId)) {
-                putSlices(startDigests.addTable(tableId, deltas));
-                needsCheckpoint = true;
-            }
-        }
-    }
-
-    private void putSlices(SliceDigests.TableSlices table) {
-        if (sliceDigests == null) {
-            sliceDigests = new SliceDigests(keyspace, Map.of());
-        }
-        sliceDigests.putTable(table);
-    }
-
-    private void removeSlices(IntPredicate tableIdPredicate) {
-        if (sliceDigests != null) {
-            sliceDigests.removeTables(tableIdPredicate);
-        }
-        if (sliceFillDeltas != null) {
-            sliceFillDeltas.removeTables(tableIdPredicate);
-        }
     }
 
     public void addLargeColumn(int tableId, int columnId) {
@@ -434,7 +377,6 @@ public final class RangeState {
         schema = rangeSchema;
         Schema newSchema = rangeSchema.getSchema();
         tableDigests.removeDroppedTables(newSchema);
-        removeSlices(tableId -> !InternalTables.isStored(tableId, newSchema));
         pendingWork.removeDroppedTables(newSchema);
         deferredTruncations.markMissingChanges(rangeSchema, intents, pendingWork);
         largeColumns.removeDroppedTables(newSchema);
@@ -590,12 +532,6 @@ public final class RangeState {
             RowChange change = changes.rowChanges().get(index);
             int tableId = RowKeys.getTableId(change.rowKey());
             tableDigests.addDelta(tableId, change.digestDelta());
-            if (sliceDigests != null) {
-                sliceDigests.addDelta(change.rowKey(), change.digestDelta());
-            }
-            if (sliceFillDeltas != null) {
-                sliceFillDeltas.addDelta(change.rowKey(), change.digestDelta());
-            }
             if (InternalTables.isInternal(tableId)) {
                 pendingWork.addInternalChange(change.rowKey());
             }

@@ -73,7 +73,6 @@ final class UnversionedCheckpoint {
                 new AttemptMarks().toBytes(),
                 new IntentTable().encodeState(),
                 List.of(),
-                List.of(),
                 List.of());
     }
 }

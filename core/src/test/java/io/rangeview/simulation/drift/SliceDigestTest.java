@@ -3,12 +3,9 @@ package io.rangeview.simulation.drift;
 import static io.rangeview.simulation.cluster.ClusterFixtures.findReplica;
 import static io.rangeview.simulation.cluster.ClusterFixtures.isSuccessful;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.ReplicaLayout;
-import io.rangeview.cluster.job.JobKind;
-import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.ReadRequest;
@@ -29,6 +26,7 @@ import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -37,16 +35,17 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A scrub gives a large table its slice digests, and two of three replicas then die before their chains have confirmed a write. */
+/** A large table gets its slice digests, and two of three replicas then die before their chains have confirmed a write. */
 final class SliceDigestTest {
     private static final int ROW_COUNT = 400;
     private static final int STOP_COUNT = 30;
     private static final int MANIFEST_BYTES = 900;
+    private static final int TABLE_BYTES = ROW_COUNT * STOP_COUNT * MANIFEST_BYTES;
 
     /** A scan of the table then takes 8 s. */
     private static final Duration WORKER_DELAY = Duration.ofMillis(200);
 
-    /** A table then needs 16 KiB for slices, which have at least 256 bytes. */
+    /** A table of 400 partitions then counts as large. */
     private static final int CHUNK_DIVISOR = 1024;
 
     /** Marks a test whose cluster has nodes for replacement replicas. */
@@ -71,14 +70,12 @@ final class SliceDigestTest {
     @Test
     void survivorServesBeforeItHasReadTheTable() {
         fillSlices();
-        long startBytes = survivor.getDisk().getBaseStore().getReadBytes();
+        long startBytes = getReadBytes();
 
         writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
 
         assertThat(waitUntilServing()).isTrue();
-        assertThat(survivor.getDisk().getBaseStore().getReadBytes() - startBytes)
-                .as("bytes read")
-                .isLessThan(ROW_COUNT * STOP_COUNT * MANIFEST_BYTES / 2);
+        assertThat(getReadBytes() - startBytes).as("bytes read").isLessThan(TABLE_BYTES / 2);
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(isServing()).isTrue();
     }
@@ -105,16 +102,22 @@ final class SliceDigestTest {
         assertThat(waitUntilServing()).isFalse();
     }
 
-    /** The write's timestamp is too low to change an intact row, and its entry names no partition. */
-    @Test
-    void survivorScansTheWholeTableAfterAWriteWithoutEffect() {
+    /** The write's timestamp is too low to change any row, so the change log does not name its partition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorChecksOnlyTheSliceOfAWriteWithoutEffect(boolean hasDrift) {
         fillSlices();
-        deleteStoredRow(7);
-        RowOperation oldUpsert = new RowOperation.Timestamped(1, ShipmentCluster.createUpsert(0, 2, 10));
+        if (hasDrift) {
+            deleteStoredRow(7);
+        }
+        long startBytes = getReadBytes();
 
-        writeAndKillOtherReplicas(0, oldUpsert);
+        writeAndKillOtherReplicas(7, new RowOperation.Timestamped(1, ShipmentCluster.createUpsert(1, 2, 10)));
 
-        assertThat(waitUntilServing()).isFalse();
+        assertThat(waitUntilServing()).isEqualTo(!hasDrift);
+        if (!hasDrift) {
+            assertThat(getReadBytes() - startBytes).as("bytes read").isLessThan(TABLE_BYTES / 2);
+        }
     }
 
     @ParameterizedTest
@@ -160,24 +163,42 @@ final class SliceDigestTest {
 
     @Test
     @Tag(SPARE_NODES)
-    void survivorRefusesWritesAndServesReadsUntilItsFullScanEnds() {
+    void survivorAcceptsWritesBeforeItHasReadTheTable() {
         fillSlices();
-        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
-        findReplica(cluster, 0, 1).crash();
-        leader.crash();
-        cluster.runFor(Duration.ofSeconds(10));
-        survivor.getProcess().setWorkerDelayNanos(WORKER_DELAY.toNanos());
+        killOtherReplicasAndDropSnapshots();
+        long startBytes = getReadBytes();
 
-        // The first write is the first unconfirmed change, and starts the scans.
+        for (int id = 0; id < 3; id++) {
+            cluster.waitFor(cluster.startWrite(survivor, id, List.of(ShipmentCluster.createUpsert(0, 2, 10))));
+        }
+
+        assertThat(isServing()).isTrue();
+        assertThat(getReadBytes() - startBytes).as("bytes read").isLessThan(TABLE_BYTES / 2);
+    }
+
+    @Test
+    @Tag(SPARE_NODES)
+    void servingSurvivorNeitherAcknowledgesNorFeedsAWriteToAMissingRow() {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        fillSlices();
+        killOtherReplicasAndDropSnapshots();
+        deleteStoredRow(7);
         cluster.writeRows(survivor, 1, 2, 10);
-        cluster.runFor(Duration.ofSeconds(2));
-        assertThat(isServing()).isTrue();
-        assertThatThrownBy(() -> cluster.writeRows(survivor, 1, 3, 10)).hasMessageContaining("it has one live replica");
         assertThat(isServing()).isTrue();
 
-        cluster.runFor(Duration.ofSeconds(10));
-        cluster.writeRows(survivor, 1, 4, 10);
-        assertThat(isServing()).isTrue();
+        CompletableFuture<?> write = cluster.startWrite(survivor, 7, List.of(ShipmentCluster.createUpsert(0, 5, 10)));
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(write).isCompletedExceptionally();
+        assertThat(isServing()).isFalse();
+        byte[] viewKey = RowKeys.encodeRowKey(
+                ShipmentCluster.DRIVER_VIEW,
+                List.of(Values.encodeInt(5)),
+                List.of(Values.encodeInt(7), Values.encodeInt(0)));
+        for (Machine machine : cluster.getMachines()) {
+            assertThat(machine.getDisk().getViewStore().get(Family.ROWS, viewKey))
+                    .isNull();
+        }
     }
 
     @Test
@@ -191,8 +212,7 @@ final class SliceDigestTest {
                 var _ = cluster.startWrite(leader, id, update);
             });
         }
-        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
-        cluster.runFor(Duration.ofSeconds(5));
+        cluster.runFor(Duration.ofSeconds(10));
         cluster.writeRows(leader, 10, 3, MANIFEST_BYTES);
         survivor.crash();
         survivor.start();
@@ -210,12 +230,24 @@ final class SliceDigestTest {
             cluster.waitFor(cluster.startWrite(leader, id, upserts));
         }
         setChunkDivisor(CHUNK_DIVISOR);
-        cluster.runJob(JobKind.REPAIR, JobSpecification.ALL_VIEWS);
+        cluster.writeRows(leader, 10, 1, MANIFEST_BYTES);
         cluster.runFor(Duration.ofSeconds(10));
         setChunkDivisor(1);
         cluster.writeRows(leader, 1, 1, MANIFEST_BYTES);
         cluster.runFor(Duration.ofSeconds(2));
         assertThat(countCheckedSlices(survivor)).isGreaterThan(100);
+    }
+
+    private void killOtherReplicasAndDropSnapshots() {
+        cluster.getCluster().getNetwork().setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        findReplica(cluster, 0, 1).crash();
+        leader.crash();
+        cluster.runFor(Duration.ofSeconds(10));
+        survivor.getProcess().setWorkerDelayNanos(WORKER_DELAY.toNanos());
+    }
+
+    private long getReadBytes() {
+        return survivor.getDisk().getBaseStore().getReadBytes();
     }
 
     private static int countCheckedSlices(Machine machine) {

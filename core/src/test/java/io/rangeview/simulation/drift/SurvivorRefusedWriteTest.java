@@ -24,7 +24,6 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +92,6 @@ final class SurvivorRefusedWriteTest {
 
     /** The list index is out of bounds only on the survivor, whose chain therefore stays equal to the last confirmed one. */
     @Test
-    @ExpectedFailure(message = "[drivers after the acknowledged update]")
     void survivorServesAnUpdateThatFailedOnAMissingRowOrRefusesReads() {
         deleteStoredRow();
 

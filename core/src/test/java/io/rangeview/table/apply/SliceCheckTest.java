@@ -4,63 +4,67 @@ import static io.rangeview.table.apply.ExtendedRange.WAYPOINTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.request.ElementUpdate;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Values;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.table.changelog.WriteOutcome;
-import io.rangeview.table.snapshot.RangeScan;
-import io.rangeview.table.snapshot.SliceCheck;
-import io.rangeview.table.state.RangeState;
-import io.rangeview.table.state.SliceDigests;
-import java.util.Map;
+import io.rangeview.table.changelog.ChangeLog;
+import io.rangeview.table.edit.ReadPartitions;
+import io.rangeview.table.slice.SliceCheck;
+import io.rangeview.table.slice.SliceDigests;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Which unconfirmed entries let a sole survivor omit slices. The confirmed entries have written one list. */
+/** The check of the slices that an unconfirmed entry has read. The confirmed entries have written one list. */
 final class SliceCheckTest {
     private final ExtendedRange range = new ExtendedRange();
-    private long confirmedIndex;
-    private long confirmedChain;
+    private final SliceDigests digests = new SliceDigests(TestRange.KEYSPACE);
+    private long digestIndex;
 
     @BeforeEach
     void writeList() {
-        RangeState state = range.range.state;
-        Map<Integer, Integer> sliceCounts = Map.of(TestRange.TABLE_ID, 16);
-        state.startSliceFill(new SliceDigests(TestRange.KEYSPACE, sliceCounts));
-        state.finishSliceFill(new SliceDigests(TestRange.KEYSPACE, sliceCounts));
         range.write(ExtendedRange.assign(1, WAYPOINTS, ExtendedRange.encodeTexts("a")));
-        confirmedIndex = state.getPosition().index();
-        confirmedChain = state.getChain();
+        digests.addTable(TestRange.TABLE_ID, 16);
+        digests.addEntries(new ChangeLog(range.range.baseStore, TestRange.KEYSPACE), 0, 1);
+        digestIndex = range.range.getAppliedIndex();
     }
 
     @Test
-    void successfulWriteNeedsOnlyItsSlice() {
-        assertThat(setFirstElement().failure()).isNull();
+    void sliceMatchesAfterAWriteThatItsDigestLacks() {
+        AppliedBatch batch = setFirstElement();
 
-        assertThat(canOmitSlices()).isTrue();
+        assertThat(batch.outcomes().getFirst().failure()).isNull();
+        assertThat(checkSlice(batch.readPartitions())).isEqualTo(SliceCheck.Status.MATCHED);
     }
 
     /** The intact replicas have applied the write. */
     @Test
-    void writeThatFailsOnAMissingRowNeedsAllSlices() {
+    void sliceMismatchesAfterAWriteThatFailedOnAMissingRow() {
         WriteSet writes = new WriteSet();
         writes.delete(Family.ROWS, TestRange.getRowKey(1));
         range.range.baseStore.write(writes);
 
-        assertThat(setFirstElement().failure()).hasMessageContaining("list index 0 is out of bounds");
+        AppliedBatch batch = setFirstElement();
 
-        assertThat(canOmitSlices()).isFalse();
+        assertThat(batch.outcomes().getFirst().failure()).hasMessageContaining("list index 0 is out of bounds");
+        assertThat(checkSlice(batch.readPartitions())).isEqualTo(SliceCheck.Status.MISMATCHED);
     }
 
-    private WriteOutcome setFirstElement() {
-        return range.write(ExtendedRange.updateElements(
-                1, WAYPOINTS, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeText("b")));
+    private AppliedBatch setFirstElement() {
+        var update = ExtendedRange.updateElements(
+                1, WAYPOINTS, ElementUpdate.Kind.SET, Values.encodeInt(0), Values.encodeText("b"));
+        return range.range.applyBatch(range.encodeWrite(
+                range.createWriteId(), WriteKind.PLAIN, ExtendedRange.createWrite(WriteTimestamp.NONE, update)));
     }
 
-    private boolean canOmitSlices() {
-        try (RangeScan scan =
-                RangeScan.open(range.range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
-            return SliceCheck.takeTables(scan, confirmedIndex, confirmedChain).isPresent();
+    private SliceCheck.Status checkSlice(ReadPartitions partitions) {
+        assertThat(partitions.getCount()).isOne();
+        long partition = partitions.getPartition(0);
+        int tableId = ReadPartitions.getTableId(partition);
+        try (SliceCheck check = new SliceCheck(range.range.baseStore, TestRange.KEYSPACE, digestIndex)) {
+            check.addSlice(digests, tableId, digests.getSliceIndex(tableId, ReadPartitions.getToken(partition)));
+            return check.checkChunk(1 << 20);
         }
     }
 }

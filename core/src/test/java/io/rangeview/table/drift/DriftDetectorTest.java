@@ -27,6 +27,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     private long lastCandidateIndex;
     private boolean isSuspect;
     private long nowNanos;
+    private long appliedIndex;
 
     @Test
     void oneMatchIsAMajorityOfThree() {
@@ -118,9 +119,9 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
 
     @Test
     void onlyASoleVoterVerifiesItself() {
-        detector.handleOwnChain(9, 9);
+        applyUpTo(9);
         membership = Membership.ofVoters(1, List.of(1L));
-        detector.handleOwnChain(10, 10);
+        applyUpTo(10);
 
         assertThat(actions).containsExactly("verified 10");
     }
@@ -247,11 +248,11 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     @Test
     void soleSurvivorServesAfterItsAuditWithoutConfirmingItself() {
         startSurvivorAudit();
-        detector.handleOwnChain(10, 10);
+        applyUpTo(10);
         assertThat(detector.getVerifiedIndex()).isEqualTo(5);
 
         detector.handlePassedEntryAudit();
-        detector.handleOwnChain(11, 11);
+        applyUpTo(11);
 
         assertThat(actions).containsExactly("entry audit", "verified 11");
         assertThat(detector.getConfirmedIndex()).isEqualTo(5);
@@ -277,7 +278,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
         assertThat(detector.getVerifiedIndex()).isEqualTo(10);
 
         receiveMatch(3, 10);
-        detector.handleOwnChain(11, 11);
+        applyUpTo(11);
         assertThat(detector.isSoleSurvivor()).isFalse();
         assertThat(detector.getVerifiedIndex()).isEqualTo(10);
     }
@@ -291,7 +292,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
         isSuspect = cause.equals("suspect");
         leadsWitnesses = !cause.equals("follower");
 
-        detector.handleOwnChain(12, 12);
+        applyUpTo(12);
 
         assertThat(actions).isEmpty();
     }
@@ -301,7 +302,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
         membership = THREE_VOTERS;
         leadsWitnesses = true;
         agreeAt(5);
-        detector.handleOwnChain(10, 10);
+        applyUpTo(10);
         receiveMismatch(3, 10);
         runTick(0);
         runTick(SoleSurvivor.SILENCE_TIMEOUT_NANOS);
@@ -313,7 +314,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     void leaderOfALaggingReplicaIsNoSoleSurvivor() {
         membership = THREE_VOTERS;
         leadsWitnesses = true;
-        detector.handleOwnChain(10, 10);
+        applyUpTo(10);
         for (long index = 1; index < 10; index++) {
             receiveMatch(2, index);
             runTick(SoleSurvivor.SILENCE_TIMEOUT_NANOS / 2);
@@ -322,11 +323,16 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
         assertThat(actions).doesNotContain("entry audit");
     }
 
+    private void applyUpTo(long index) {
+        appliedIndex = index;
+        detector.handleOwnChain(index, index);
+    }
+
     private void startSurvivorAudit() {
         membership = THREE_VOTERS;
         leadsWitnesses = true;
         agreeAt(5);
-        detector.handleOwnChain(10, 10);
+        applyUpTo(10);
         runTick(0);
         runTick(SoleSurvivor.SILENCE_TIMEOUT_NANOS);
     }
@@ -334,7 +340,7 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     private void serveAloneAt(long index) {
         startSurvivorAudit();
         detector.handlePassedEntryAudit();
-        detector.handleOwnChain(index, index);
+        applyUpTo(index);
         actions.clear();
     }
 
@@ -402,6 +408,11 @@ class DriftDetectorTest implements DriftDetector.LocalState, DriftDetector.Actio
     @Override
     public long getLastUnmergedCandidateIndex() {
         return lastCandidateIndex;
+    }
+
+    @Override
+    public void auditAppliedChain() {
+        detector.handleAuditedChain(appliedIndex, appliedIndex);
     }
 
     @Override
