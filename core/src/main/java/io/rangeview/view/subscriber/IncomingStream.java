@@ -43,6 +43,7 @@ final class IncomingStream {
     private final CoalescedTask flusher;
     private List<StreamRequest> unsentRequests = new ArrayList<>();
     private @Nullable StreamProof proof;
+    private BitSet leaderlessRanges = new BitSet();
     private int feedCount;
     private long sequence;
     private int unprovenProbeCount;
@@ -95,6 +96,11 @@ final class IncomingStream {
         return unprovenProbeCount;
     }
 
+    /** Returns whether the source's replica of {@code baseRange} had no leader at the last proof. */
+    boolean isLeaderless(int baseRange) {
+        return leaderlessRanges.get(baseRange);
+    }
+
     boolean isEmpty() {
         return groupsByFeedNumber.isEmpty();
     }
@@ -138,6 +144,7 @@ final class IncomingStream {
     /** Gives the proof to the live groups that it does not except (invariant I13). */
     void addProof(StreamEvent.Proof event) {
         unprovenProbeCount = 0;
+        leaderlessRanges = event.leaderlessBaseRanges();
         if (proof == null) {
             proof = new StreamProof(event.stamp());
         } else if (event.stamp().isAfter(proof.getStamp())) {

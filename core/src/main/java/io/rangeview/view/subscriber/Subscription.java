@@ -238,16 +238,19 @@ final class Subscription {
     /**
      * Returns whether the source has failed this feed although it has answered a probe sent at {@code provenNanos}. That time stands
      * still while the stream's events wait for this node, so its own backlog moves no feed. A copy may wait for its turn.
+     *
+     * <p>The timeout grows with failures, in case all sources are slow. A source that {@code isLeaderless} is not slow, and another replica may be a
+     * fenced survivor, so only a catch-up waits longer there.
      */
-    boolean hasTimedOut(long provenNanos, boolean isCopying) {
+    boolean hasTimedOut(long provenNanos, boolean isCopying, boolean isLeaderless) {
         long timeoutNanos = switch (stage) {
             case JOINING -> JOIN_TIMEOUT_NANOS;
             case QUEUED -> isCopying ? 0 : catchUpTimeoutNanos;
             case LIVE -> StreamTiming.PROOF_TIMEOUT_NANOS;
             case INACTIVE, COVERED -> 0;
         };
-        return timeoutNanos > 0
-                && provenNanos - lastProgressNanos >= timeoutNanos * Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
+        int factor = isLeaderless && stage != Stage.QUEUED ? 1 : Math.min(failureCount + 1, MAX_TIMEOUT_FACTOR);
+        return timeoutNanos > 0 && provenNanos - lastProgressNanos >= timeoutNanos * factor;
     }
 
     /**

@@ -275,7 +275,8 @@ final class SubscriptionManager {
         Subscription subscription = group.getSubscription();
         ProbeStamp provenStamp = getStream(group).getProvenStamp();
         boolean isCopying = group.getState() == SegmentState.COPYING;
-        if (provenStamp == null || !subscription.hasTimedOut(provenStamp.monotonicNanos(), isCopying)) {
+        boolean isLeaderless = getStream(group).isLeaderless(group.getFeed().getBaseRange());
+        if (provenStamp == null || !subscription.hasTimedOut(provenStamp.monotonicNanos(), isCopying, isLeaderless)) {
             return false;
         }
         boolean isFresh = group.getGateStatus().isFresh(runtime.clock(), StreamTiming.MAX_OVERLOADED_PROOF_AGE_NANOS);

@@ -12,7 +12,6 @@ import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -52,7 +51,6 @@ final class FencedViewResumptionTest {
 
     /** {@link FencedReadTest} reads its view after the same 10 s of simulated time. */
     @Test
-    @ExpectedFailure(message = "[failed view reads while base reads succeed]")
     void viewReadsResumeWithBaseReads() {
         cluster.runFor(Duration.ofSeconds(10));
 

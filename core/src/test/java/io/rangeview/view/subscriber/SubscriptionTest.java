@@ -21,18 +21,18 @@ class SubscriptionTest {
         subscription.markLive(0);
         subscription.addProof(createStamp(2), new StreamProof(createStamp(3)));
         assertThat(subscription.getProof()).isEqualTo(createStamp(2));
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(4), false)).isFalse();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(4), false, false)).isFalse();
         subscription.addProof(createStamp(3), new StreamProof(createStamp(5)));
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(5), false)).isTrue();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(5), false, false)).isTrue();
     }
 
     @Test
     void leavesLiveSourceThatStarvesItsCatchUp() {
         subscription.recordBulkFrame(SECONDS.toNanos(1));
         subscription.markQueued();
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(10), false)).isFalse();
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(11), false)).isTrue();
-        assertThat(subscription.hasTimedOut(SECONDS.toNanos(1_000), true))
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(10), false, false)).isFalse();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(11), false, false)).isTrue();
+        assertThat(subscription.hasTimedOut(SECONDS.toNanos(1_000), true, false))
                 .as("a copy waits")
                 .isFalse();
     }
@@ -43,9 +43,9 @@ class SubscriptionTest {
         for (long seconds : new long[] {1, 2, 4, 8, 10}) {
             assertThat(subscription.getFailureCount()).isZero();
             subscription.markQueued();
-            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds) - 1, false))
+            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds) - 1, false, false))
                     .isFalse();
-            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds), false))
+            assertThat(subscription.hasTimedOut(SECONDS.toNanos(seconds), false, false))
                     .isTrue();
             subscription.recordFailure();
             subscription.stop();
