@@ -52,7 +52,8 @@ final class ChainMatches {
         matchesByVoterId.values().removeIf(other -> other.index() <= majorityMatch.index());
     }
 
-    private boolean hasMatched(long voterId, long index) {
+    /** Returns false for another voter if {@code index} is not after the majority's match, because earlier matches are not kept. */
+    boolean hasMatched(long voterId, long index) {
         return voterId == nodeId
                 || matchesByVoterId.getOrDefault(voterId, Match.NONE).index() >= index;
     }

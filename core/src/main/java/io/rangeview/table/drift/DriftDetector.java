@@ -186,6 +186,13 @@ public final class DriftDetector {
         return mismatchIndex > getMajorityIndex();
     }
 
+    /** Returns those of {@code voterIds} whose chains have not matched at {@code index}, which no majority has confirmed. In a dispute, that is all. */
+    public List<Long> listUnmatchedVoters(List<Long> voterIds, long index) {
+        return voterIds.stream()
+                .filter(voterId -> isDisputed() || !matches.hasMatched(voterId, index))
+                .toList();
+    }
+
     /** Returns whether this replica is contradicted by a voter that has not failed its audit. */
     public boolean hasCredibleContradiction() {
         return contradictions.values().stream().anyMatch(result -> result != AuditResult.FAILED);

@@ -234,6 +234,9 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
             DriftDetector detector = replica.getDriftDetector();
             List<Long> thirdVoterIds = listThirdVoters();
             detector.recordAnsweringVoters(thirdVoterIds);
+            // Two of five voters are no majority, but one that has matched has nothing more to confirm.
+            List<Long> awaitedIds = detector.listUnmatchedVoters(
+                    thirdVoterIds, openedScan.getState().getPosition().index());
             boolean hasWitnesses =
                     !replica.getRaftGroup().getMembership().witnesses().isEmpty();
             if (replica.getVerifier().areOtherVotersDamaged()) {
@@ -247,6 +250,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                 checkSoleSurvivor(openedScan, thirdVoterIds, decision);
             } else if (thirdVoterIds.isEmpty() && !detector.isDisputed()) {
                 decision.accept(true);
+            } else if (awaitedIds.isEmpty() && !detector.isDisputed()) {
+                checkSoleSurvivor(openedScan, awaitedIds, decision);
             } else {
                 request = request.withInitialCheck();
                 MissedUpdates.checkUnverifiedEntries(
@@ -258,7 +263,7 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
                             // passed one.
                             if (!isComplete
                                     && (!thirdVoterIds.isEmpty() || detector.getAuditResult() == AuditResult.PASSED)) {
-                                replica.getRaftGroup().reportWait(WaitCause.UNCONFIRMED_SOURCE, thirdVoterIds);
+                                replica.getRaftGroup().reportWait(WaitCause.UNCONFIRMED_SOURCE, awaitedIds);
                             }
                             decision.accept(isComplete);
                         });
@@ -267,7 +272,8 @@ final class SnapshotSender implements TransferEndpoint.SourceFactory {
 
         /**
          * Witnesses let the cluster give up both other replicas without an operator, so a known missed update prevents the copy even then. Entries
-         * that are merely trimmed prevent it only while another replica could confirm them.
+         * that are merely trimmed prevent it only while another replica could confirm them. The same holds for two of five replicas that
+         * match, and are the last with a chain.
          */
         private void checkSoleSurvivor(RangeScan openedScan, List<Long> thirdVoterIds, Consumer<Boolean> decision) {
             request = request.withInitialCheck();

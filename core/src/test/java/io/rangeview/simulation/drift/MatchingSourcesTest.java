@@ -8,13 +8,14 @@ import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.replication.QuorumStatus;
+import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
-import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +58,6 @@ final class MatchingSourcesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[drivers a minute after the disk loss]")
     void copiesASourceAfterAWriteWithoutEffectIfTheThirdDiskIsLost() {
         loseThirdDiskAfterWriteWithoutEffect();
 
@@ -95,11 +95,35 @@ final class MatchingSourcesTest {
         assertThat(replicas).map(this::listDrivers).containsOnly(List.of(NEW_DRIVER));
     }
 
+    @Test
+    void copiesNoSourceIfBothHaveMissedTheWriteAndTheThirdDiskIsLost() {
+        sources.forEach(Machine::skipWrite);
+        cluster.writeRows(sources.getFirst(), 1, NEW_DRIVER, 10);
+
+        loseThirdDisk();
+
+        assertThat(listDrivers(thirdReplica)).isEmpty();
+        assertThat(listAwaitedNodeIds()).containsOnly(List.of());
+    }
+
+    /** Returns the nodes of each source's reported wait for a confirmation. */
+    private List<List<Long>> listAwaitedNodeIds() {
+        return sources.stream()
+                .flatMap(source -> cluster.getStatus(source).quorums().stream())
+                .filter(status -> status.waitCause() == WaitCause.UNCONFIRMED_SOURCE)
+                .map(QuorumStatus::awaitedNodeIds)
+                .toList();
+    }
+
     private void loseThirdDiskAfterWriteWithoutEffect() {
         cluster.waitFor(cluster.startWrite(
                 sources.getFirst(),
                 0,
                 List.of(new RowOperation.Timestamped(1, ShipmentCluster.createUpsert(0, 1, 10)))));
+        loseThirdDisk();
+    }
+
+    private void loseThirdDisk() {
         cluster.runFor(Duration.ofMillis(20));
         thirdReplica.getProcess().kill();
         thirdReplica.replaceDisk(new SimulatedDisk(cluster.getSimulator()));
