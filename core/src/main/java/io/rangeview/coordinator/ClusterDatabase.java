@@ -7,6 +7,7 @@ import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.codec.FeatureVersions;
@@ -15,6 +16,7 @@ import io.rangeview.coordinator.scan.ScanDirectory;
 import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
+import io.rangeview.flow.HealthDirectory;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.ReadBacklog;
 import io.rangeview.memory.MemoryAccounts;
@@ -69,11 +71,16 @@ public final class ClusterDatabase implements Database {
     private final TraceStore traces;
     private final ScanDirectory scans;
     private final MemoryAccounts memory;
+    private final HealthDirectory health;
     private final Set<Long> reachableNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Creates the database. Call it on the loop of the first shard. */
     public ClusterDatabase(
-            MetadataService metadataService, List<ShardCoordinator> coordinators, ArrivalSurvey arrivalSurvey) {
+            MetadataService metadataService,
+            List<ShardCoordinator> coordinators,
+            ArrivalSurvey arrivalSurvey,
+            HealthDirectory health) {
+        this.health = health;
         CoordinatorEnvironment firstShard = coordinators.getFirst().getEnvironment();
         this.nodeId = firstShard.runtime().nodeId();
         this.metadataService = metadataService;
@@ -169,6 +176,12 @@ public final class ClusterDatabase implements Database {
                 .filter(phase -> phase != NodePhase.SERVING)
                 .findFirst()
                 .orElse(NodePhase.SERVING);
+    }
+
+    @Override
+    public boolean isSlowCoordinator(long memberId) {
+        SlowNode node = health.findSlowNode(memberId);
+        return node != null && node.hasClientQueue();
     }
 
     @Override

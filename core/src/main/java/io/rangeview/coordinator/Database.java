@@ -75,6 +75,11 @@ public interface Database {
         return NodePhase.SERVING;
     }
 
+    /** Returns whether the member is slow, and requests have queued up on it. Thread-safe. */
+    default boolean isSlowCoordinator(long memberId) {
+        return false;
+    }
+
     /** Returns whether new connections should wait, because this node has just been paused and others serve. */
     default boolean defersConnections() {
         return false;

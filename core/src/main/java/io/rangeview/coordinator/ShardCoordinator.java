@@ -192,6 +192,11 @@ public final class ShardCoordinator {
         return selector;
     }
 
+    /** A large write counts as several. */
+    public int countUnfinishedRequests() {
+        return writeLimiter.getPermitCount() + readLimiter.getPermitCount();
+    }
+
     /** Reads have their own limit, so that neither excess writes nor those that wait for an election displace them. */
     ConcurrencyLimiter getLimiter(boolean isWrite) {
         return isWrite ? writeLimiter : readLimiter;

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * The token bucket behind the {@link MaintenanceBudget}s of all shards of one node. Thread-safe.
  *
  * <p>The rate halves after a slow probe, and grows after any other if it held work back: the faster, the more CPU time is idle. Without idle
- * time, a probe is slow from the limit of write latency on, so a saturated node stays at its {@link MinimumRates}. With idle time, or on a straggler, it must also take twice
+ * time, a probe is slow from the limit of write latency on, so a saturated node stays at its {@link MinimumRates}. With idle time, it must also take twice
  * as long as those of the {@link ProbeBaseline}, so delays that the node has without maintenance throttle nothing. Beside clients, new work starts at
  * the minimum rate, because the rate of earlier work says nothing about its cost. See journal/design/maintenance-pacing.md.
  *
@@ -59,7 +59,6 @@ public final class MaintenanceBucket {
     private final ProbeBaseline baseline = new ProbeBaseline();
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private double idleShare;
-    private volatile boolean isStraggler;
     private long baselineStartNanos;
     /** When all released chunks would be paid for at the minimum rate of a restore. */
     private long paidAtMinRateNanos;
@@ -112,14 +111,6 @@ public final class MaintenanceBucket {
             limit = newLimit;
             limitEndNanos = getNowNanos() + ServiceLimits.VIEW_LAG_NANOS;
         }
-    }
-
-    void setStraggler(boolean isNowStraggler) {
-        isStraggler = isNowStraggler;
-    }
-
-    boolean isStraggler() {
-        return isStraggler;
     }
 
     /** Returns whether the CPUs had idle time during the latest probes. */
@@ -178,7 +169,7 @@ public final class MaintenanceBucket {
     }
 
     private long computeToleratedDelayNanos() {
-        long noiseNanos = hasSpareCpu() || isStraggler ? BASELINE_FACTOR * baseline.getPercentileNanos() : 0;
+        long noiseNanos = hasSpareCpu() ? BASELINE_FACTOR * baseline.getPercentileNanos() : 0;
         return Math.clamp(noiseNanos, ServiceLimits.WRITE_LATENCY_NANOS, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
     }
 

@@ -54,18 +54,9 @@ public final class MaintenanceBudget {
      */
     public void recordLoad(long probeNanos, long localLagNanos, long viewLagNanos) {
         bucket.recordPeriodicProbe(probeNanos);
-        boolean areWritesBehind = localLagNanos
-                        >= (bucket.isStraggler() ? ServiceLimits.VIEW_LAG_NANOS : MIN_PAUSE_LAG_NANOS)
+        boolean areWritesBehind = localLagNanos >= MIN_PAUSE_LAG_NANOS
                 || viewLagNanos >= (bucket.hasSpareCpu() ? ServiceLimits.MIN_REFUSAL_LAG_NANOS : MIN_PAUSE_LAG_NANOS);
         pause.addSample(runtime.getNowNanos(), areWritesBehind && bucket.hasForegroundWork());
-    }
-
-    /**
-     * Sets whether a job or a move waits for this node while it is slow. It then leads no range and feeds no other node, so its own lag delays no
-     * write, and it never has idle time to wait for.
-     */
-    public void setStraggler(boolean isStraggler) {
-        bucket.setStraggler(isStraggler);
     }
 
     /** Sets the distance of the farthest site. A replicated write covers it twice without being slow. */

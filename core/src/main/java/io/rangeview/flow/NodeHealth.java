@@ -1,5 +1,6 @@
 package io.rangeview.flow;
 
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.transport.Channel;
 import io.rangeview.transport.Transport;
@@ -7,19 +8,19 @@ import io.rangeview.transport.rpc.RpcChannel;
 import io.rangeview.transport.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which nodes are slow, by CPU, disk or link, so that leadership, feeds and reads can avoid them (I18). There is one for
- * each shard, and only its event loop calls it. See journal/design/leadership-by-health.md.
+ * Judges whether one shard of this node is slow, by CPU, disk or link, and keeps that and its peers' verdicts in the {@link HealthDirectory}. Only the
+ * shard's event loop calls it. See journal/design/leadership-by-health.md.
  *
- * <p>Each node judges itself. Its delay is what a write would wait for if it led: the round trip to the faster of two
+ * <p>Its delay is what a write would wait for if it led: the round trip to the faster of two
  * peers less its {@linkplain SiteDistances distance}, the {@link QueueProbe}, and the committed entries that are not applied yet. Four times a second it pings two random
- * peers, and compares that delay with the higher of theirs. So one slow peer makes no other node look slow, and a
+ * peers, and compares that delay with the higher of their typical ones. So one slow peer makes no other node look slow, and a
  * healthy cluster of any size sends four messages a node in each round. A slow node tells all peers, for as long as it is slow.
  */
 public final class NodeHealth {
@@ -29,7 +30,10 @@ public final class NodeHealth {
     private static final long NOTICE_LIFETIME_NANOS = 4 * NOTICE_INTERVAL_NANOS;
 
     /** A backlog is sampled once a round, so a peer that reports none may have almost a round of it. */
-    private static final long MIN_SLOW_BACKLOG_NANOS = SlownessDetector.MIN_SLOW_RATIO * ROUND_NANOS;
+    private static final long MIN_SLOW_BACKLOG_NANOS = 4 * ROUND_NANOS;
+
+    /** A node refuses no client with fewer unfinished requests, so moving its clients would gain little. */
+    private static final int MIN_CLIENT_QUEUE_LENGTH = 32;
 
     /** A late reply measures a slow link, so this only bounds the unanswered pings. */
     private static final long PING_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -40,23 +44,39 @@ public final class NodeHealth {
     /** Exceeds the payload of an ordinary Ethernet frame. */
     private static final int PING_PADDING_BYTES = 2048;
 
+    /** The unfinished work of the shard. */
+    public interface ShardWork {
+        /** Returns the longest time for which committed entries have waited to be applied. It is called once a round. */
+        long measureApplyBacklogNanos();
+
+        /**
+         * Returns {@link SlowNode#behindRanges}. It is called in each round while the shard is slow.
+         *
+         * @param isSlow false in one further call, which returns none and resets the samples
+         */
+        List<Integer> listBehindRanges(boolean isSlow);
+
+        int countClientRequests();
+    }
+
     private final ShardRuntime runtime;
     private final Transport transport;
     private final RpcChannel<HealthMessage> channel;
     private final SiteDistances distances;
     private final QueueProbe probe;
     private final LoopDelayMeter loopDelayMeter;
-    private final LongSupplier applyBacklogNanos;
+    private final ShardWork work;
+    private final HealthDirectory directory;
     private final SlownessDetector detector = new SlownessDetector();
     private final Long2LongHashMap noticeNanosByNodeId = new Long2LongHashMap(Long.MIN_VALUE);
     private final LongHashSet lostPeerIds = new LongHashSet();
     private final Long2LongHashMap returnPingNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
+    private @Nullable SlowNode ownReport;
     private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
     private long answeredPingNanos;
     private long roundTripNanos;
-    private long delayNanos;
     private long latestPeerDelayNanos;
     private long previousPeerDelayNanos;
     private long nextNoticeNanos;
@@ -68,24 +88,21 @@ public final class NodeHealth {
             Transport transport,
             SiteDistances distances,
             QueueProbe probe,
-            LongSupplier applyBacklogNanos) {
+            ShardWork work,
+            HealthDirectory directory) {
         this.runtime = runtime;
         this.transport = transport;
         this.distances = distances;
         this.probe = probe;
         this.loopDelayMeter = new LoopDelayMeter(runtime);
-        this.applyBacklogNanos = applyBacklogNanos;
+        this.work = work;
+        this.directory = directory;
         this.answeredPingNanos = runtime.getNowNanos();
         this.nextNoticeNanos = runtime.getNowNanos();
         this.channel = new RpcChannel<>(runtime, transport, Channel.HEALTH);
         channel.startServer(HealthMessage.class, this::handleMessage);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
-    }
-
-    /** Returns whether this shard of {@code nodeId}, which may be this node, is slow or was so a moment ago. */
-    public boolean isSlow(long nodeId) {
-        return nodeId == runtime.nodeId() ? detector.isSlow() : noticeNanosByNodeId.containsKey(nodeId);
     }
 
     /** Returns whether no peer has sent a ping or a reply for a whole round, although some still count as reachable. */
@@ -109,26 +126,51 @@ public final class NodeHealth {
 
     private void runRound() {
         long nowNanos = runtime.getNowNanos();
-        noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
+        expireNotices(nowNanos);
         List<Long> peerIds = transport.getReachablePeers();
+        if (runtime.shardIndex() == 0) {
+            directory.setReachableNodeCount(peerIds.size() + 1);
+        }
         areAllPeersSilent = isAwaitingMessage && !peerIds.isEmpty();
         isAwaitingMessage = !peerIds.isEmpty();
         // The round trip to a single peer may be long because of that peer.
         long writeDelayNanos = (peerIds.size() > 1 ? roundTripNanos : 0) + measureQueueNanos(nowNanos);
-        long backlogNanos = applyBacklogNanos.getAsLong();
-        delayNanos = writeDelayNanos + backlogNanos;
+        long backlogNanos = work.measureApplyBacklogNanos();
 
         if (peerIds.isEmpty()) {
             answeredPingNanos = nowNanos;
             loopDelayMeter.recordPeerDelay(0);
         } else {
             loopDelayMeter.recordOverduePing(nowNanos - answeredPingNanos - MAX_ANSWERED_PING_AGE_NANOS);
-            judgeDelay(nowNanos, backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos);
+            judgeDelay(nowNanos, writeDelayNanos, backlogNanos);
             sendPings(nowNanos, peerIds);
         }
-        if (detector.isSlow() && nowNanos - nextNoticeNanos >= 0) {
+        if (detector.isSlow() || ownReport != null) {
+            publishOwnReport(nowNanos, peerIds);
+        }
+    }
+
+    private void expireNotices(long nowNanos) {
+        for (var entry : noticeNanosByNodeId.entrySet()) {
+            if (nowNanos - entry.getValue() > NOTICE_LIFETIME_NANOS) {
+                directory.recordReport(entry.getKey(), runtime.shardIndex(), null);
+            }
+        }
+        noticeNanosByNodeId.values().removeIf(noticeNanos -> nowNanos - noticeNanos > NOTICE_LIFETIME_NANOS);
+    }
+
+    /** The queue ends when the clients leave, so it counts until the shard is no longer slow. */
+    private void publishOwnReport(long nowNanos, List<Long> peerIds) {
+        boolean hadClientQueue = ownReport != null && ownReport.hasClientQueue();
+        boolean hasClientQueue =
+                hadClientQueue || work.countClientRequests() * runtime.shardCount() >= MIN_CLIENT_QUEUE_LENGTH;
+        List<Integer> behindRanges = work.listBehindRanges(detector.isSlow());
+        ownReport = detector.isSlow() ? new SlowNode(hasClientQueue, behindRanges) : null;
+        directory.recordReport(runtime.nodeId(), runtime.shardIndex(), ownReport);
+        if (detector.isSlow() && (nowNanos - nextNoticeNanos >= 0 || hasClientQueue != hadClientQueue)) {
             nextNoticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
-            peerIds.forEach(peerId -> channel.sendNotification(peerId, new HealthMessage.SlowNotice()));
+            var notice = new HealthMessage.SlowNotice(hasClientQueue, behindRanges);
+            peerIds.forEach(peerId -> channel.sendNotification(peerId, notice));
         }
     }
 
@@ -146,10 +188,13 @@ public final class NodeHealth {
         return probeNanos;
     }
 
-    private void judgeDelay(long nowNanos, long judgedDelayNanos) {
+    private void judgeDelay(long nowNanos, long writeDelayNanos, long backlogNanos) {
+        long delayNanos = writeDelayNanos + backlogNanos;
+        detector.updateTypicalDelay(delayNanos);
         boolean wasSlow = detector.isSlow();
         long peerDelayNanos = Math.max(latestPeerDelayNanos, previousPeerDelayNanos);
-        detector.addSample(nowNanos, judgedDelayNanos, peerDelayNanos);
+        detector.addSample(
+                nowNanos, backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos, peerDelayNanos);
         if (detector.isSlow() && !wasSlow) {
             LOGGER.info(
                     "Shard {} is slow and hands over its work: its delay is {} ms, of which {} ms are a round trip and {} ms the workers and the log's sync, against {} ms on its peers",
@@ -203,9 +248,14 @@ public final class NodeHealth {
         switch (message) {
             case HealthMessage.Ping _ ->
                 channel.sendResponse(
-                        caller, new HealthMessage.PingReply(delayNanos, loopDelayMeter.getLocalDelayNanos()));
-            case HealthMessage.SlowNotice _ ->
-                noticeNanosByNodeId.put(caller.route().nodeId(), runtime.getNowNanos());
+                        caller,
+                        new HealthMessage.PingReply(
+                                detector.getTypicalDelayNanos(), loopDelayMeter.getLocalDelayNanos()));
+            case HealthMessage.SlowNotice(boolean hasClientQueue, List<Integer> behindRanges) -> {
+                long peerId = caller.route().nodeId();
+                noticeNanosByNodeId.put(peerId, runtime.getNowNanos());
+                directory.recordReport(peerId, runtime.shardIndex(), new SlowNode(hasClientQueue, behindRanges));
+            }
         }
     }
 

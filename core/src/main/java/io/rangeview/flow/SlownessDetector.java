@@ -1,14 +1,18 @@
 package io.rangeview.flow;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides from periodic samples whether this node is slow. Slowness is relative, so a cluster that is overloaded everywhere
+ * Decides from periodic samples whether this shard is slow. Slowness is relative, so a cluster that is overloaded everywhere
  * has no slow node. Not thread-safe.
  *
+ * <p>It is a cumulative sum test. Each sample adds the binary logarithm of the ratio of its delay to the tolerated one, which is 2.5 times the peers' typical
+ * delay. So a node with 10 times their delay is slow after 6 samples and one with 4 times after 18, and noise that only sometimes exceeds the tolerance cancels out.
+ *
  * <pre>
- * healthy -> slow   in 6 of the last 8 samples, the delay matters to clients and is 4 times that of the peers
- * slow -> healthy   that has not been so for the recovery interval
+ * healthy -> slow   the sum reaches its maximum
+ * slow -> healthy   it has not done so for the recovery interval, although only 1.5 times the peers' delay is tolerated
  * </pre>
  *
  * <p>A slow node may look healthy only because it has handed over its work. So the recovery interval doubles each time
@@ -16,16 +20,22 @@ import java.util.concurrent.TimeUnit;
  */
 final class SlownessDetector {
     static final long MIN_RECOVERY_NANOS = ServiceLimits.MAX_VIEW_LAG_NANOS;
-    static final int MIN_SLOW_RATIO = 4;
 
     private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
     private static final long MIN_SLOW_DELAY_NANOS = ServiceLimits.WRITE_LATENCY_NANOS / 2;
-    private static final int WINDOW_MASK = 0xFF;
-    private static final int MIN_SLOW_SAMPLE_COUNT = 6;
+    private static final double HEALTHY_TOLERANCE_FACTOR = 2.5;
+    private static final double SLOW_TOLERANCE_FACTOR = 1.5;
+    private static final double MIN_INCREMENT = -1;
+    private static final double MAX_INCREMENT = 2;
 
-    /** One bit for each recent sample, set if it was slow. */
-    private int slowSamples;
+    /** A stall of under six samples makes no node slow. */
+    private static final double MAX_SUM = 6 * MAX_INCREMENT;
 
+    /** The latest comes first. */
+    private final long[] recentDelaysNanos = new long[8];
+
+    private long typicalDelayNanos;
+    private double sum;
     private boolean isSlow;
     private long lastSlowNanos;
     private long recoveryNanos;
@@ -34,19 +44,40 @@ final class SlownessDetector {
         return isSlow;
     }
 
+    /**
+     * Returns the delay with which peers compare theirs: the median of the recent samples. It follows a rise after two samples, so that an
+     * overload of all nodes makes none slow.
+     */
+    long getTypicalDelayNanos() {
+        return typicalDelayNanos;
+    }
+
+    /** @param peerDelayNanos a {@link #getTypicalDelayNanos} */
     void addSample(long nowNanos, long delayNanos, long peerDelayNanos) {
-        boolean isSlowSample = delayNanos > Math.max(MIN_SLOW_DELAY_NANOS, MIN_SLOW_RATIO * peerDelayNanos);
-        slowSamples = (slowSamples << 1 | (isSlowSample ? 1 : 0)) & WINDOW_MASK;
+        double toleratedNanos = Math.max(
+                (double) MIN_SLOW_DELAY_NANOS,
+                (isSlow ? SLOW_TOLERANCE_FACTOR : HEALTHY_TOLERANCE_FACTOR) * peerDelayNanos);
+        double increment = StrictMath.log(Math.max(1, delayNanos) / toleratedNanos) / StrictMath.log(2);
+        sum = Math.clamp(sum + Math.clamp(increment, MIN_INCREMENT, MAX_INCREMENT), 0, MAX_SUM);
         long healthyNanos = nowNanos - lastSlowNanos;
-        if (Integer.bitCount(slowSamples) >= MIN_SLOW_SAMPLE_COUNT) {
+        if (sum == MAX_SUM) {
             if (!isSlow) {
                 boolean isRepeated = healthyNanos < 3 * recoveryNanos;
                 recoveryNanos = Math.clamp(isRepeated ? 2 * recoveryNanos : 0, MIN_RECOVERY_NANOS, MAX_RECOVERY_NANOS);
             }
             isSlow = true;
             lastSlowNanos = nowNanos;
-        } else if (healthyNanos >= recoveryNanos) {
+        } else if (healthyNanos > recoveryNanos) {
             isSlow = false;
         }
+    }
+
+    /** Call it once for each sample. */
+    void updateTypicalDelay(long delayNanos) {
+        System.arraycopy(recentDelaysNanos, 0, recentDelaysNanos, 1, recentDelaysNanos.length - 1);
+        recentDelaysNanos[0] = delayNanos;
+        long[] sortedNanos = recentDelaysNanos.clone();
+        Arrays.sort(sortedNanos);
+        typicalDelayNanos = Math.max(sortedNanos[sortedNanos.length / 2], Math.min(delayNanos, recentDelaysNanos[1]));
     }
 }

@@ -13,6 +13,7 @@ import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.cluster.time.ClockSynchronizer;
 import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.migration.FormatUpgrader;
+import io.rangeview.flow.HealthDirectory;
 import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.flow.MinimumRates;
@@ -86,6 +87,7 @@ final class NodeAssembler implements ViewReplicaControl {
                 gate,
                 this,
                 maintenanceBucket,
+                new HealthDirectory(),
                 new ForwardingPartSender(),
                 new LargeEntryPermits(memory.getAccount(MemoryUse.LARGE_ENTRIES)),
                 new ShortLivedValues(memory.getAccount(MemoryUse.SHORT_LIVED_VALUES)),
@@ -116,6 +118,7 @@ final class NodeAssembler implements ViewReplicaControl {
                     environment.metadataFile(),
                     new StoredSchemas(environment.baseStore(), environment.raftLog()),
                     environment.metadataOptions().withDiskUsageSupplier(this::measureDiskUsage));
+            metadataService.setSlowNodeSupplier(sharedState.health()::getSlowNodes);
             metadataService.start();
             ClockSynchronizer synchronizer = new ClockSynchronizer(runtime, transport);
             synchronizer.start(metadataService);
@@ -210,7 +213,10 @@ final class NodeAssembler implements ViewReplicaControl {
     private void finishNode(ReplicatedMetadataService metadataService, ArrivalSurvey arrivalSurvey) {
         Shard firstShard = shards.getFirst();
         ClusterDatabase database = new ClusterDatabase(
-                metadataService, shards.stream().map(Shard::getCoordinator).toList(), arrivalSurvey);
+                metadataService,
+                shards.stream().map(Shard::getCoordinator).toList(),
+                arrivalSurvey,
+                sharedState.health());
         new FormatUpgrader(database, firstShard.getRuntime().loop()).start();
         var backupEnvironment = new TaskEnvironment(
                 firstShard.getRuntime(),

@@ -67,12 +67,23 @@ public record NodeStatus(
      * The node's budget for restores, builds, scrubs and cleanup.
      *
      * @param chargedBytes the cost of that work so far, in the unit of the budget
-     * @param isSlow whether a shard has handed over its work, because it is slower than its peers
+     * @param isSlow whether the node has handed over its work, because it is slower than its peers
+     * @param behindRanges as in {@link io.rangeview.cluster.SlowNode}
      * @param expiryLagMillis the age of the oldest expired row that its base replicas have not removed, or 0
      */
     public record MaintenanceState(
-            long bytesPerSecond, long chargedBytes, MaintenanceLimit limit, boolean isSlow, long expiryLagMillis) {
-        public static final MaintenanceState UNKNOWN = new MaintenanceState(0, 0, MaintenanceLimit.NONE, false, 0);
+            long bytesPerSecond,
+            long chargedBytes,
+            MaintenanceLimit limit,
+            boolean isSlow,
+            long expiryLagMillis,
+            List<Integer> behindRanges) {
+        public static final MaintenanceState UNKNOWN =
+                new MaintenanceState(0, 0, MaintenanceLimit.NONE, false, 0, List.of());
+
+        public MaintenanceState {
+            behindRanges = Objects.requireNonNullElse(behindRanges, List.of());
+        }
     }
 
     /**

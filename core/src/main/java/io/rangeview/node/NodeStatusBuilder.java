@@ -6,6 +6,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.flow.MaintenanceBucket;
 import io.rangeview.metrics.Access;
 import io.rangeview.metrics.Counters;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link NodeStatus}, of the views and ranges in {@code metadata}. */
 record NodeStatusBuilder(
@@ -52,7 +54,7 @@ record NodeStatusBuilder(
             Map<Access, LatencyHistogram> latencies,
             PartitionReport partitions,
             boolean isDiskStalled,
-            boolean isSlow,
+            @Nullable SlowNode slowNode,
             long expiryLagMillis,
             List<Long> unreachableNodeIds) {}
 
@@ -98,7 +100,7 @@ record NodeStatusBuilder(
                 statistics.getLatencies(),
                 describePartitions(shard),
                 shard.getRaftHost().getStallDetector().isStalled(),
-                shard.isSlow(),
+                shard.getHealthDirectory().findSlowNode(getRuntime().nodeId()),
                 computeExpiryLagMillis(shard),
                 metadata.members().stream()
                         .map(Member::getId)
@@ -131,6 +133,7 @@ record NodeStatusBuilder(
             views.add(describeView(view, shardStatuses));
         }
         views.sort(Comparator.comparingInt(NodeStatus.View::viewId));
+        SlowNode slowNode = shardStatuses.getFirst().slowNode();
         return new NodeStatus(
                 getRuntime().nodeId(),
                 metadata.version(),
@@ -155,11 +158,12 @@ record NodeStatusBuilder(
                         (long) maintenanceBucket.getBytesPerSecond(),
                         maintenanceBucket.getChargedBytes(),
                         maintenanceBucket.getLimit(),
-                        shardStatuses.stream().anyMatch(ShardStatus::isSlow),
+                        slowNode != null,
                         shardStatuses.stream()
                                 .mapToLong(ShardStatus::expiryLagMillis)
                                 .max()
-                                .orElse(0)));
+                                .orElse(0),
+                        slowNode == null ? List.of() : slowNode.behindRanges()));
     }
 
     private long computeExpiryLagMillis(Shard shard) {

@@ -13,6 +13,7 @@ import io.rangeview.coordinator.admission.ViewLagMeter;
 import io.rangeview.flow.Connectivity;
 import io.rangeview.flow.CostScheduler;
 import io.rangeview.flow.DiskAdmission;
+import io.rangeview.flow.HealthDirectory;
 import io.rangeview.flow.LoadDirectory;
 import io.rangeview.flow.LoadReport;
 import io.rangeview.flow.MaintenanceBucket;
@@ -47,6 +48,7 @@ import io.rangeview.table.migration.bounds.RowBoundsScanner;
 import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.table.replica.ApplyBacklog;
 import io.rangeview.table.replica.BaseReplica;
+import io.rangeview.table.replica.BehindReplicas;
 import io.rangeview.table.replica.ImageLogTrimmer;
 import io.rangeview.table.replica.LargeEntryPermits;
 import io.rangeview.table.replica.PartSender;
@@ -122,6 +124,7 @@ final class Shard {
             ViewGate gate,
             ViewReplicaControl viewControl,
             MaintenanceBucket maintenanceBucket,
+            HealthDirectory health,
             PartSender partSender,
             LargeEntryPermits largeEntryPermits,
             ShortLivedValues shortLivedValues,
@@ -129,6 +132,25 @@ final class Shard {
             OversizedChunkPermits chunkPermits,
             FaultInjector faults,
             Counters counters) {}
+
+    private final class UnfinishedWork implements NodeHealth.ShardWork {
+        private final BehindReplicas behindReplicas = new BehindReplicas(runtime);
+
+        @Override
+        public long measureApplyBacklogNanos() {
+            return applyBacklog.measureBacklogNanos(replicas.listMembers());
+        }
+
+        @Override
+        public List<Integer> listBehindRanges(boolean isSlow) {
+            return behindReplicas.listRanges(isSlow ? replicas.listMembers() : List.of());
+        }
+
+        @Override
+        public int countClientRequests() {
+            return coordinator.countUnfinishedRequests();
+        }
+    }
 
     Shard(
             ShardRuntime runtime,
@@ -173,7 +195,8 @@ final class Shard {
                 transport,
                 distances,
                 new QueueProbe(runtime, environment.raftLog()),
-                () -> applyBacklog.measureBacklogNanos(getReplicas().listMembers()));
+                new UnfinishedWork(),
+                shared.health());
         this.connectivity = new Connectivity(
                 runtime, transport, this::getMetadata, loads::isInFullService, health::isReturnPingUnanswered);
         this.feedSource = new FeedSource(
@@ -183,7 +206,7 @@ final class Shard {
                         shared.faults(),
                         shared.counters(),
                         shared.chunkPermits(),
-                        health::isSlow),
+                        this::isSlow),
                 transport,
                 () -> getMetadata().features().activeVersion(),
                 metadata.getLayout().rangeCount(),
@@ -206,7 +229,7 @@ final class Shard {
                 new OmittedRowFinder(runtime, maintenanceBudget, shared.counters(), replicas::listReplicas);
         var digestServer = new DigestServer(runtime, metadata.getLayout(), this::findReplica, scrubber);
         this.digestClient =
-                new DigestClient(runtime, maintenanceTransport, this::getMetadata, health::isSlow, digestServer);
+                new DigestClient(runtime, maintenanceTransport, this::getMetadata, this::isSlow, digestServer);
         ReadThrottle readThrottle =
                 new ReadThrottle(runtime, raftHost.getStallDetector().getStoreTasks(), shared.memory(), costScheduler);
         ViewReader viewReader = new ViewReader(
@@ -330,7 +353,11 @@ final class Shard {
     }
 
     boolean isSlow(long nodeId) {
-        return health.isSlow(nodeId);
+        return shared.health().isSlow(nodeId);
+    }
+
+    HealthDirectory getHealthDirectory() {
+        return shared.health();
     }
 
     ShardStatistics getStatistics() {
@@ -404,7 +431,7 @@ final class Shard {
                 this::getMetadata,
                 metadataService,
                 maintenanceBudget,
-                health::isSlow,
+                this::isSlow,
                 shared.faults(),
                 shared.counters(),
                 queueBytes,
@@ -491,7 +518,7 @@ final class Shard {
     }
 
     private boolean shouldAvoid(long nodeId) {
-        return health.isSlow(nodeId) || diskAdmission.shouldAvoid(nodeId);
+        return isSlow(nodeId) || diskAdmission.shouldAvoid(nodeId);
     }
 
     private void publishLoad() {
@@ -503,11 +530,6 @@ final class Shard {
             lagMeter.recordAbsence();
         }
         loads.publishReport(load, metadata.ranges());
-        if (runtime.shardIndex() == 0) {
-            maintenanceBudget.setStraggler(isSlow()
-                    && (isMoveTarget
-                            || metadata.jobs().stream().anyMatch(job -> job.isOperatorWaitingFor(runtime.nodeId()))));
-        }
         maintenanceBudget.recordLoad(health.getQueueNanos(), queueLagNanos, loads.getMaxViewLagNanos());
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());
         maintenanceBudget.setDistanceNanos(distanceNanos);

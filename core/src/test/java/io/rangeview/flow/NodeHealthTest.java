@@ -28,8 +28,8 @@ class NodeHealthTest {
         SimulatedProcess process = startProcess(0);
         SimulatedProcess peer = startProcess(1);
         process.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
-        NodeHealth health = createHealth(process, backlogMillis);
-        NodeHealth peerHealth = createHealth(peer, peerBacklogMillis);
+        HealthDirectory health = createHealth(process, backlogMillis);
+        HealthDirectory peerHealth = createHealth(peer, peerBacklogMillis);
 
         simulator.runFor(Duration.ofSeconds(5));
 
@@ -42,7 +42,7 @@ class NodeHealthTest {
         SimulatedProcess process = startProcess(0);
         SimulatedProcess peer = startProcess(1);
         process.getTransport(0).setPeerAddresses(List.of(peer.getAddress()));
-        NodeHealth health = createHealth(process, 0);
+        HealthDirectory health = createHealth(process, 0);
         // An overloaded peer answers late, with the delay that it measured before the overload.
         var channel = new RpcChannel<HealthMessage>(peer.getShard(0), peer.getTransport(0), Channel.HEALTH);
         channel.startServer(
@@ -60,15 +60,35 @@ class NodeHealthTest {
         return new SimulatedProcess(network, SimulatedNetwork.getAddress(index), new SimulatedDisk(simulator), 1);
     }
 
-    private static NodeHealth createHealth(SimulatedProcess process, long backlogMillis) {
+    private static HealthDirectory createHealth(SimulatedProcess process, long backlogMillis) {
         QueueProbe probe = new QueueProbe(process.getShard(0), process.getRaftLog());
         ClusterMetadata metadata = new MetadataFixture("abc", 1).getMetadata();
         var distances = new SiteDistances(new LocalSite(1, () -> metadata));
-        return new NodeHealth(
+        var directory = new HealthDirectory();
+        new NodeHealth(
                 process.getShard(0),
                 process.getTransport(0),
                 distances,
                 probe,
-                Duration.ofMillis(backlogMillis)::toNanos);
+                new FixedBacklog(backlogMillis),
+                directory);
+        return directory;
+    }
+
+    private record FixedBacklog(long backlogMillis) implements NodeHealth.ShardWork {
+        @Override
+        public long measureApplyBacklogNanos() {
+            return Duration.ofMillis(backlogMillis).toNanos();
+        }
+
+        @Override
+        public List<Integer> listBehindRanges(boolean isSlow) {
+            return List.of();
+        }
+
+        @Override
+        public int countClientRequests() {
+            return 0;
+        }
     }
 }

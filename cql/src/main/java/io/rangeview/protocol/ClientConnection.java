@@ -106,7 +106,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Sends {@link StopNotices}, if this is the control connection of a Java driver. Thread-safe. */
     void handleStoppingNodes(Set<InetSocketAddress> addresses) {
         channel.eventLoop().execute(() -> {
-            if (session.isJavaDriver() && session.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+            if (isJavaControlConnection()) {
                 stopNotices
                         .computeEvents(addresses, server.database().getMetadata())
                         .forEach(event -> responses.writeMessage(FrameHeader.EVENT_STREAM_ID, event));
@@ -128,10 +128,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** As {@link #closeWhenIdle}, unless the client closes this connection itself after another node's {@link StopNotices}. Thread-safe. */
     void closeUnlessClientLeaves() {
         channel.eventLoop().execute(() -> {
-            if (!session.isJavaDriver() || session.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+            if (!session.isJavaDriver() || isJavaControlConnection()) {
                 closeWhenIdle();
             }
         });
+    }
+
+    /** That connection carries no request of the application. Thread-safe. */
+    void closeIfJavaControlConnection() {
+        channel.eventLoop().execute(() -> {
+            if (isJavaControlConnection()) {
+                closeWhenIdle();
+            }
+        });
+    }
+
+    private boolean isJavaControlConnection() {
+        return session.isJavaDriver() && session.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE);
     }
 
     /**

@@ -40,6 +40,10 @@ final class ConnectionRegistry {
         connections.forEach(ClientConnection::closeUnlessClientLeaves);
     }
 
+    void closeJavaControlConnections() {
+        connections.forEach(ClientConnection::closeIfJavaControlConnection);
+    }
+
     void closeConnectionsWhenIdle() {
         connections.forEach(ClientConnection::closeWhenIdle);
     }

@@ -19,6 +19,7 @@ import io.rangeview.query.system.AdvertisedNode;
 import io.rangeview.query.system.SystemTables;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,12 @@ public final class CqlServer implements AutoCloseable {
     /** The Java driver acts on events once none has arrived for a second. */
     private static final long LEAVE_TIMEOUT_MILLIS = 5000;
 
+    /**
+     * Only another node can announce a slow one, so that closes the control connections of Java drivers. One may return to it, or know no other
+     * node. So the slow node repeats that after this many ticks, and then at doubling intervals.
+     */
+    private static final long MIN_RECONNECTION_TICKS = 8;
+
     private static final long IDLE_TIMEOUT_MILLIS = 1000;
     private static final long DRAIN_TIMEOUT_MILLIS = 2000;
     private static final long DRAIN_POLL_INTERVAL_MILLIS = 10;
@@ -66,7 +73,10 @@ public final class CqlServer implements AutoCloseable {
     private List<Role> publishedRoles = List.of();
 
     /** Confined to the first loop. */
-    private boolean hasPublishedStoppingNodes;
+    private boolean hasPublishedAvoidedNodes;
+
+    /** The consecutive ticks in which this node was a slow coordinator. Confined to the first loop. */
+    private long slowTickCount;
 
     /** @param channelFactory creates a server channel of the transport that {@code shardLoops} use */
     public CqlServer(
@@ -225,11 +235,19 @@ public final class CqlServer implements AutoCloseable {
         context.settledSchema().recordSchema(context.database().getMetadata().schema(), System.nanoTime());
         publishEvents(monitor.pollEvents());
         ClusterMetadata metadata = context.database().getMetadata();
-        boolean hasStoppingNodes = metadata.members().stream().anyMatch(member -> isStopping(member.getId()));
-        if ((hasStoppingNodes || hasPublishedStoppingNodes)
-                && !isStopping(context.database().getLocalNodeId())) {
-            hasPublishedStoppingNodes = hasStoppingNodes;
-            context.connections().publishStoppingNodes(StopNotices.selectAddresses(metadata, this::isStopping));
+        long localId = context.database().getLocalNodeId();
+        boolean hasAvoidedNodes = metadata.members().stream()
+                .anyMatch(member ->
+                        isStopping(member.getId()) || context.database().isSlowCoordinator(member.getId()));
+        if ((hasAvoidedNodes || hasPublishedAvoidedNodes) && !isStopping(localId)) {
+            hasPublishedAvoidedNodes = hasAvoidedNodes;
+            Set<InetSocketAddress> addresses = new HashSet<>(StopNotices.selectAddresses(metadata, this::isStopping));
+            addresses.addAll(StopNotices.selectSlowAddresses(context.database(), this::isStopping));
+            context.connections().publishStoppingNodes(addresses);
+        }
+        slowTickCount = context.database().isSlowCoordinator(localId) ? slowTickCount + 1 : 0;
+        if (slowTickCount == 1 || (slowTickCount >= MIN_RECONNECTION_TICKS && Long.bitCount(slowTickCount) == 1)) {
+            context.connections().closeJavaControlConnections();
         }
     }
 

@@ -46,6 +46,7 @@ final class FakeDatabase {
     volatile boolean isIsolated;
     final AtomicInteger timeConfirmationCount = new AtomicInteger();
     final Set<Long> stoppingNodeIds = ConcurrentHashMap.newKeySet();
+    final Set<Long> slowNodeIds = ConcurrentHashMap.newKeySet();
     final AtomicInteger deferralCheckCount = new AtomicInteger();
     /** Applies to the node views that are created later. */
     volatile long memoryRootBytes = Runtime.getRuntime().maxMemory() / 9 * 5;
@@ -107,6 +108,11 @@ final class FakeDatabase {
         public boolean defersConnections() {
             deferralCheckCount.incrementAndGet();
             return defersConnections;
+        }
+
+        @Override
+        public boolean isSlowCoordinator(long memberId) {
+            return slowNodeIds.contains(memberId);
         }
 
         @Override

@@ -137,11 +137,6 @@ public record Job(
         return report == null || !report.completedUnits().contains((long) range);
     }
 
-    /** Returns whether an operator has started this job, and it is running and lacks the part of {@code nodeId}. */
-    public boolean isOperatorWaitingFor(long nodeId) {
-        return !isAutomatic && state == JobState.RUNNING && !getKind().hasDriver() && !isPhaseFinishedBy(nodeId);
-    }
-
     public boolean isPhaseFinishedBy(long nodeId) {
         if (getKind().hasDriver()) {
             return progress.values().stream().anyMatch(JobProgress::isFinished);

@@ -8,6 +8,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.FailureDetector;
 import io.rangeview.cluster.placement.Planner;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ final class MetadataLeader {
             List<Long> voters,
             Set<Long> downNodeIds,
             List<Long> deadNodeIds,
+            Set<Long> slowNodeIds,
             int diskReportCount) {}
 
     private record Proposal(long batchId, long sequence, long term, long index) {}
@@ -70,6 +73,7 @@ final class MetadataLeader {
     private final Map<Long, DiskUsage> diskUsages = new TreeMap<>();
     private final Map<Long, CommandBatch> queuedBatchesByNodeId = new LinkedHashMap<>();
     private final Map<Long, Proposal> unappliedProposalsByNodeId = new TreeMap<>();
+    private Supplier<Map<Long, SlowNode>> slowNodeSupplier = Map::of;
     private @Nullable PlanTrigger lastTrigger;
     private long planAtNanos;
     private long firstReportDeadlineNanos;
@@ -110,6 +114,10 @@ final class MetadataLeader {
         }
     }
 
+    void setSlowNodeSupplier(Supplier<Map<Long, SlowNode>> supplier) {
+        slowNodeSupplier = supplier;
+    }
+
     void recordDiskUsage(long nodeId, DiskUsage usage) {
         MetadataSnapshot applied = replica.getApplied();
         if (applied != null && applied.getMetadata().findMember(nodeId) != null) {
@@ -146,7 +154,7 @@ final class MetadataLeader {
             return;
         }
         nodeFailures = failureDetector.listFailures(runtime.getNowNanos());
-        leadershipPolicy.transferIfDue(group, health.downDurations().keySet(), observations);
+        leadershipPolicy.transferIfDue(group, health.downDurations().keySet(), health::isSlow, observations);
         if (isPlanning) {
             return;
         }
@@ -163,6 +171,7 @@ final class MetadataLeader {
                 voters,
                 health.downDurations().keySet(),
                 health.deadNodeIds(),
+                health.slowNodes().keySet(),
                 diskUsages.size());
         boolean isPlanDue = !trigger.equals(lastTrigger) || runtime.getNowNanos() - planAtNanos >= 0;
         if (!pollFirstDiskReports(metadata.members()) && isPlanDue && group.isMembershipCommitted()) {
@@ -195,6 +204,7 @@ final class MetadataLeader {
 
     private ClusterHealth observeMembers(ClusterMetadata metadata, List<Long> voterIds) {
         long nowNanos = runtime.getNowNanos();
+        Map<Long, SlowNode> slowNodes = slowNodeSupplier.get();
         return failureDetector
                 .observeMembers(
                         metadata.members(),
@@ -205,7 +215,8 @@ final class MetadataLeader {
                 .classifyDownNodes(
                         transport::isReachable,
                         nodeId -> observations.isAvailableToMajority(nodeId, voterIds, nowNanos),
-                        (firstId, secondId) -> observations.isLinkBroken(firstId, secondId, nowNanos));
+                        (firstId, secondId) -> observations.isLinkBroken(firstId, secondId, nowNanos))
+                .withSlowNodes(slowNodes, failureDetector.observeSlowNodes(slowNodes, nowNanos));
     }
 
     private void proposeQueuedBatches() {

@@ -5,12 +5,13 @@ import io.rangeview.runtime.ShardRuntime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the leadership of the metadata group away from a node whose disk is stalled, or that reaches fewer members than another
- * voter. The former completes no command of its planner, and a member that the leader cannot reach submits none. Not thread-safe.
+ * Moves the leadership of the metadata group away from a node that is slow, whose disk is stalled, or that reaches fewer members than another
+ * voter. One with a stalled disk completes no command of its planner, and a member that the leader cannot reach submits none. Not thread-safe.
  */
 final class MetadataLeadershipPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLeadershipPolicy.class);
@@ -26,9 +27,10 @@ final class MetadataLeadershipPolicy {
     }
 
     /** Starts a transfer from this node, which leads {@code group}, once a better voter has existed for the whole delay. */
-    void transferIfDue(RaftGroup group, Set<Long> unavailableIds, VoterObservations observations) {
+    void transferIfDue(
+            RaftGroup group, Set<Long> unavailableIds, LongPredicate isSlow, VoterObservations observations) {
         long nowNanos = runtime.getNowNanos();
-        long targetId = findBetterVoter(group, unavailableIds, observations);
+        long targetId = findBetterVoter(group, unavailableIds, isSlow, observations);
         if (targetId == ShardRuntime.NO_NODE || observedTerm != group.getTerm()) {
             observedTerm = group.getTerm();
             delayStartNanos = nowNanos;
@@ -37,27 +39,35 @@ final class MetadataLeadershipPolicy {
                 && group.transferLeadership(targetId)) {
             delayStartNanos = nowNanos;
             LOGGER.warn(
-                    "Handing the metadata leadership to node {}, because nodes {} are unreachable from here or have a stalled disk",
+                    "Handing the metadata leadership to node {}, because this node is slow, or nodes {} are unreachable from here or have a stalled disk",
                     targetId,
                     unavailableIds);
         }
     }
 
-    private long findBetterVoter(RaftGroup group, Set<Long> unavailableIds, VoterObservations observations) {
+    private long findBetterVoter(
+            RaftGroup group, Set<Long> unavailableIds, LongPredicate isSlow, VoterObservations observations) {
         long bestId = ShardRuntime.NO_NODE;
-        int minUnavailableCount = unavailableIds.contains(runtime.nodeId()) ? Integer.MAX_VALUE : unavailableIds.size();
+        int minCost = unavailableIds.contains(runtime.nodeId())
+                ? Integer.MAX_VALUE
+                : computeCost(unavailableIds.size(), isSlow.test(runtime.nodeId()));
         for (long voterId : group.getMembership().voters()) {
             List<Long> reportedIds = observations.findUnavailableIds(voterId, runtime.getNowNanos());
             if (voterId != runtime.nodeId()
                     && !unavailableIds.contains(voterId)
                     && reportedIds != null
-                    && reportedIds.size() < minUnavailableCount
+                    && computeCost(reportedIds.size(), isSlow.test(voterId)) < minCost
                     && canWinElection(group, reportedIds)) {
                 bestId = voterId;
-                minUnavailableCount = reportedIds.size();
+                minCost = computeCost(reportedIds.size(), isSlow.test(voterId));
             }
         }
         return bestId;
+    }
+
+    /** Slowness decides only between voters that reach equally many members. */
+    private static int computeCost(int unavailableCount, boolean isSlow) {
+        return 2 * unavailableCount + (isSlow ? 1 : 0);
     }
 
     /** A leader with a stalled disk still confirms reads, which is better than no leader. */

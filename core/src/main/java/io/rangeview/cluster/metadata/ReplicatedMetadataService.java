@@ -9,6 +9,7 @@ import io.rangeview.cluster.MetadataService;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RemovedNode;
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.cluster.role.MissedRevocation;
 import io.rangeview.cluster.role.RoleHistory;
 import io.rangeview.cluster.role.RoleSnapshot;
@@ -25,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,6 +125,11 @@ public final class ReplicatedMetadataService implements MetadataService {
         metadata = durable == null ? ClusterMetadata.createEmpty(options.identity()) : durable.getMetadata();
         roleLease = new RoleLease(runtime, transport, channel, metadata);
         stalenessBarrier = new StalenessBarrier(runtime, channel, forwarder);
+    }
+
+    /** Sets the source of the slow nodes, by id, that the planner and the group's leadership avoid. Call it on the service's loop. */
+    public void setSlowNodeSupplier(Supplier<Map<Long, SlowNode>> supplier) {
+        leader.setSlowNodeSupplier(supplier);
     }
 
     /** Opens, founds or joins the group, and from then on maintains the peer addresses of shard 0. */

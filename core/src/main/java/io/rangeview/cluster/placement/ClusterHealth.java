@@ -1,6 +1,7 @@
 package io.rangeview.cluster.placement;
 
 import io.rangeview.cluster.DiskUsage;
+import io.rangeview.cluster.SlowNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.function.LongPredicate;
  * @param partitionedNodeIds the members that are down for the leader, and that a majority of the metadata voters reaches
  * @param fullNodeIds the members that have had no space for copies for {@code node_down_timeout}, and are still nearly full
  * @param isLinkBroken tests the ids of two members
+ * @param slowNodes by id
+ * @param laggingNodeIds the slow members whose replicas have been behind for {@code node_down_timeout}, without becoming fewer
  */
 public record ClusterHealth(
         Map<Long, Duration> downDurations,
@@ -25,9 +28,20 @@ public record ClusterHealth(
         List<Long> stalledNodeIds,
         List<Long> partitionedNodeIds,
         List<Long> fullNodeIds,
-        BiPredicate<Long, Long> isLinkBroken) {
+        BiPredicate<Long, Long> isLinkBroken,
+        Map<Long, SlowNode> slowNodes,
+        List<Long> laggingNodeIds) {
     public ClusterHealth(Map<Long, Duration> downDurations, List<Long> deadNodeIds, Map<Long, DiskUsage> diskUsages) {
-        this(downDurations, deadNodeIds, diskUsages, List.of(), List.of(), List.of(), (_, _) -> false);
+        this(
+                downDurations,
+                deadNodeIds,
+                diskUsages,
+                List.of(),
+                List.of(),
+                List.of(),
+                (_, _) -> false,
+                Map.of(),
+                List.of());
     }
 
     /** Returns this health with its stalled and partitioned members, and its broken links. A partitioned member is not dead. */
@@ -42,7 +56,37 @@ public record ClusterHealth(
                 .filter(nodeId -> !partitionedIds.contains(nodeId))
                 .toList();
         return new ClusterHealth(
-                downDurations, deadIds, diskUsages, stalledIds, partitionedIds, fullNodeIds, isLinkBroken);
+                downDurations,
+                deadIds,
+                diskUsages,
+                stalledIds,
+                partitionedIds,
+                fullNodeIds,
+                isLinkBroken,
+                slowNodes,
+                laggingNodeIds);
+    }
+
+    public ClusterHealth withSlowNodes(Map<Long, SlowNode> newSlowNodes, List<Long> newLaggingNodeIds) {
+        return new ClusterHealth(
+                downDurations,
+                deadNodeIds,
+                diskUsages,
+                stalledNodeIds,
+                partitionedNodeIds,
+                fullNodeIds,
+                isLinkBroken,
+                newSlowNodes,
+                newLaggingNodeIds);
+    }
+
+    public boolean isSlow(long nodeId) {
+        return slowNodes.containsKey(nodeId);
+    }
+
+    public boolean isReplicaBehind(long nodeId, int range) {
+        SlowNode node = slowNodes.get(nodeId);
+        return node != null && node.behindRanges().contains(range);
     }
 
     public boolean isLive(long nodeId) {

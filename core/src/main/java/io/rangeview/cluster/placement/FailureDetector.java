@@ -8,6 +8,7 @@ import io.rangeview.cluster.Member;
 import io.rangeview.cluster.NodeFailure;
 import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.ReplicaLayout;
+import io.rangeview.cluster.SlowNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Tells dead nodes from outages, and finds the disks that stay full. Not thread-safe.
+ * Tells dead nodes from outages, and finds the disks that stay full and the replicas that stay behind. Not thread-safe.
  *
  * <p>A node is dead when it has been unreachable for the timeout without being part of an outage. An outage is more
  * than a fifth of the cluster, or more than half of a rack or site, being unreachable; as many nodes as the {@link ReplicaLayout} tolerates are one only
@@ -42,6 +43,11 @@ public final class FailureDetector {
 
     private final Map<Long, Long> fullSinceNanos = new TreeMap<>();
 
+    /** The fewest replicas that a node has had behind, and since when. */
+    private record Lag(int replicaCount, long sinceNanos) {}
+
+    private final Map<Long, Lag> lagsByNodeId = new TreeMap<>();
+
     public FailureDetector(Duration nodeDownTimeout) {
         timeoutNanos = nodeDownTimeout.toNanos();
     }
@@ -52,6 +58,7 @@ public final class FailureDetector {
         isolatedSinceNanos.clear();
         outageSinceNanos.clear();
         fullSinceNanos.clear();
+        lagsByNodeId.clear();
     }
 
     /** Leaves the last {@code unobservedNanos} out of all timers, and lets none expire before a reconnect is possible. */
@@ -94,7 +101,33 @@ public final class FailureDetector {
                 List.of(),
                 List.of(),
                 observeDisks(diskUsages, nowNanos),
-                (_, _) -> false);
+                (_, _) -> false,
+                Map.of(),
+                List.of());
+    }
+
+    /**
+     * Returns {@link ClusterHealth#laggingNodeIds}. A node that has returned catches up range by range, and each restarts its timeout. After the
+     * timeout, a node stays among them until no replica is behind.
+     */
+    public List<Long> observeSlowNodes(Map<Long, SlowNode> slowNodes, long nowNanos) {
+        Map<Long, Lag> previousLags = Map.copyOf(lagsByNodeId);
+        lagsByNodeId.clear();
+        List<Long> laggingNodeIds = new ArrayList<>();
+        slowNodes.forEach((nodeId, node) -> {
+            var newLag = new Lag(node.behindRanges().size(), nowNanos);
+            Lag lag = previousLags.getOrDefault(nodeId, newLag);
+            if (newLag.replicaCount() == 0) {
+                return;
+            }
+            if (nowNanos - lag.sinceNanos() >= timeoutNanos) {
+                laggingNodeIds.add(nodeId);
+            } else if (newLag.replicaCount() < lag.replicaCount()) {
+                lag = newLag;
+            }
+            lagsByNodeId.put(nodeId, lag);
+        });
+        return laggingNodeIds;
     }
 
     /** Returns {@link ClusterHealth#fullNodeIds}. A node stays among them until it has room to catch up. */

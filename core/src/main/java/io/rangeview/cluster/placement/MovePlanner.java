@@ -19,13 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One round of decisions about replica moves. It cancels moves that cannot finish, then restores, grows and shrinks ranges, then
- * moves them off full disks, spreads them over racks and machines, and last evens out the load. A stage runs only if no earlier one has work
+ * moves them off full disks and nodes that stay behind, spreads them over racks and machines, and last evens out the load. A stage runs only if no earlier one has work
  * waiting.
  *
  * <p>A lost replica goes to the node with the fewest incoming copies, so a whole rack restores the share of a replaced disk. The empty
@@ -39,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * writes, and is exempt.
  *
  * <p>Witnesses keep a range's majority while it has one live replica, but it then takes no writes either. So it replaces a second one
- * without waiting for that node's timeout. The node keeps its other ranges.
+ * without waiting for that node's timeout. The node keeps its other ranges. So does a range whose only other live replica is slow.
+ *
+ * <p>A slow node gets a replica only if that restores a range and no healthy node can take it.
  */
 final class MovePlanner {
     /** A target that restarts keeps its copy; one that stays down this long loses it. */
@@ -124,13 +127,16 @@ final class MovePlanner {
             }
         }
         if (!hasWaitingTransfer) {
-            health.fullNodeIds().forEach(this::planMoveOffFullDisk);
+            health.fullNodeIds().forEach(nodeId -> planMoveOffNode(nodeId, _ -> true));
+            health.laggingNodeIds()
+                    .forEach(nodeId -> planMoveOffNode(nodeId, range -> health.isReplicaBehind(nodeId, range)));
             planSpreading();
         }
         if (!hasWaitingTransfer && !isReplacingReplicas) {
             model.balanceReplicas(
                     range -> isMovable[range] && diskBudget.getWeight(range) == 1,
-                    node -> isReceiver(node, 1) && learnerCounts.getOrDefault(node.getId(), 0) < maxMovesPerReceiver,
+                    node -> isHealthyReceiver(node, 1)
+                            && learnerCounts.getOrDefault(node.getId(), 0) < maxMovesPerReceiver,
                     transfer -> addTransfer(transfer, ReplicaMove.Reason.REBALANCE));
         }
         return commands;
@@ -153,8 +159,8 @@ final class MovePlanner {
     }
 
     /**
-     * Returns whether the range has witnesses, and all its replicas but one have been down for {@code duration}. Two without a link count as
-     * one beside a dead third, because a write needs both.
+     * Returns whether the range has witnesses, and all its replicas but one have been down for {@code duration}. Beside a dead one, two without a link count as
+     * one, and a slow one does not count beside a healthy one, because a write needs both.
      */
     private boolean hasSingleCopy(RangePlacement placement, Duration duration) {
         if (placement.witnesses().isEmpty()) {
@@ -166,7 +172,10 @@ final class MovePlanner {
         }
         List<Long> upIds = new ArrayList<>(placement.replicas());
         upIds.removeAll(listDownReplicas(placement, Duration.ZERO));
-        return !downIds.isEmpty() && upIds.size() == 2 && health.isLinkBroken().test(upIds.getFirst(), upIds.getLast());
+        return !downIds.isEmpty()
+                && upIds.size() == 2
+                && (health.isSlow(upIds.getFirst()) != health.isSlow(upIds.getLast())
+                        || health.isLinkBroken().test(upIds.getFirst(), upIds.getLast()));
     }
 
     private List<Long> listDownReplicas(RangePlacement placement, Duration duration) {
@@ -288,7 +297,9 @@ final class MovePlanner {
                 source,
                 node -> isReceiver(node, diskBudget.getWeight(range)),
                 node -> isIgnoredTarget(range, source, node),
-                node -> reason == ReplicaMove.Reason.REPLACE ? getIncomingCount(node) : 0);
+                node -> health.isSlow(node.getId())
+                        ? Integer.MAX_VALUE
+                        : reason == ReplicaMove.Reason.REPLACE ? getIncomingCount(node) : 0);
         if (target != null) {
             addTransfer(new PlacementModel.Transfer(range, source, target), reason);
         }
@@ -372,15 +383,15 @@ final class MovePlanner {
     }
 
     /**
-     * The replicas on a full disk apply no entry, not even a delete, so their ranges lack a current copy. They move one at a time, because
-     * the space of one may let the others catch up.
+     * The ranges of replicas that are behind, as all on a full disk are, lack a current copy. They move one at a time, because the space or
+     * CPU time of one may let the others catch up. Each stays a voter until its target has caught up.
      */
-    private void planMoveOffFullDisk(long nodeId) {
+    private void planMoveOffNode(long nodeId, IntPredicate isRangeBehind) {
         for (int range = 0; range < ranges.size() && !sourceIds.contains(nodeId); range++) {
-            if (isMovable[range] && ranges.get(range).replicas().contains(nodeId)) {
+            if (isMovable[range] && ranges.get(range).replicas().contains(nodeId) && isRangeBehind.test(range)) {
                 int weight = diskBudget.getWeight(range);
                 PlacementModel.Node source = model.getNode(nodeId);
-                PlacementModel.Node target = model.findTarget(range, source, node -> isReceiver(node, weight));
+                PlacementModel.Node target = model.findTarget(range, source, node -> isHealthyReceiver(node, weight));
                 if (target != null && model.canReplace(range, source, target)) {
                     addTransfer(new PlacementModel.Transfer(range, source, target), ReplicaMove.Reason.REBALANCE);
                 }
@@ -391,8 +402,9 @@ final class MovePlanner {
     private void planSpreading() {
         for (int range = 0; range < ranges.size(); range++) {
             int weight = diskBudget.getWeight(range);
-            PlacementModel.Transfer transfer =
-                    isMovable[range] ? model.findSpreadingTransfer(range, node -> isReceiver(node, weight)) : null;
+            PlacementModel.Transfer transfer = isMovable[range]
+                    ? model.findSpreadingTransfer(range, node -> isHealthyReceiver(node, weight))
+                    : null;
             if (transfer != null) {
                 addTransfer(transfer, ReplicaMove.Reason.REBALANCE);
             }
@@ -421,6 +433,10 @@ final class MovePlanner {
 
     private boolean isReceiver(PlacementModel.Node node, int rangeWeight) {
         return health.isLive(node.getId()) && diskBudget.hasRoomFor(node.getId(), getIncomingCount(node) + rangeWeight);
+    }
+
+    private boolean isHealthyReceiver(PlacementModel.Node node, int rangeWeight) {
+        return isReceiver(node, rangeWeight) && !health.isSlow(node.getId());
     }
 
     private int getIncomingCount(PlacementModel.Node node) {

@@ -100,6 +100,7 @@ public final class BaseReplica {
 
     private long lastIntentChangeIndex;
     private long requestedIndex;
+    private long awaitedIndex;
     private long lastLeaderNanos;
     private @Nullable ReplicaQueue applyQueue;
     private boolean isApplying;
@@ -297,12 +298,18 @@ public final class BaseReplica {
         }
     }
 
+    /** A follower's commit index stops at the end of its log, but the chain reports of its peers name later ones. */
+    long getKnownCommitIndex() {
+        return Math.max(awaitedIndex, getRaftGroup().getCommitIndex());
+    }
+
     boolean isApplyRequested() {
         return requestedIndex > getAppliedIndex() || intents.hasWaiters();
     }
 
     /** As {@link #awaitApplied}, but the entries may still be delayed. */
     void addApplyWaiter(long index, IndexWaiters.Callback callback) {
+        awaitedIndex = Math.max(awaitedIndex, index);
         if (isClosed || index <= getAppliedIndex()) {
             callback.handleResult(!isClosed);
         } else {

@@ -132,6 +132,10 @@ public final class RangeMember implements StateMachine {
         return host.getSchemaCache();
     }
 
+    int getRange() {
+        return keyspace.range();
+    }
+
     public RaftGroup getRaftGroup() {
         return group;
     }

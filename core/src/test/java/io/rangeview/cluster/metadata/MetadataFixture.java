@@ -16,6 +16,7 @@ import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.cluster.SlowNode;
 import io.rangeview.cluster.placement.ClusterHealth;
 import io.rangeview.cluster.placement.FailureDetector;
 import io.rangeview.cluster.placement.Planner;
@@ -49,6 +50,7 @@ public final class MetadataFixture {
     private final FailureDetector failureDetector = new FailureDetector(NODE_DOWN_TIMEOUT);
     private final Set<Long> downNodeIds = new TreeSet<>();
     private final Map<Long, DiskUsage> diskUsages = new TreeMap<>();
+    private final Map<Long, SlowNode> slowNodes = new TreeMap<>();
     private MetadataState state;
     private Duration elapsedTime = Duration.ZERO;
     private long nextNodeId = 2;
@@ -125,6 +127,15 @@ public final class MetadataFixture {
         downNodeIds.remove(nodeId);
         submit(new JoinNode(getMetadata().findMember(nodeId).info()));
         observeHealth();
+    }
+
+    public void setSlow(long nodeId, List<Integer> behindRanges) {
+        slowNodes.put(nodeId, new SlowNode(false, behindRanges));
+        observeHealth();
+    }
+
+    public void clearSlow(long nodeId) {
+        slowNodes.remove(nodeId);
     }
 
     public void setDiskUsage(long nodeId, DiskUsage usage) {
@@ -220,11 +231,13 @@ public final class MetadataFixture {
     }
 
     private ClusterHealth observeHealth() {
-        return failureDetector.observeMembers(
-                getMetadata().members(),
-                getMetadata().replicaLayout(),
-                nodeId -> !downNodeIds.contains(nodeId),
-                diskUsages,
-                elapsedTime.toNanos());
+        return failureDetector
+                .observeMembers(
+                        getMetadata().members(),
+                        getMetadata().replicaLayout(),
+                        nodeId -> !downNodeIds.contains(nodeId),
+                        diskUsages,
+                        elapsedTime.toNanos())
+                .withSlowNodes(slowNodes, failureDetector.observeSlowNodes(slowNodes, elapsedTime.toNanos()));
     }
 }

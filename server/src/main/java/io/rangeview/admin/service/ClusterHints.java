@@ -50,6 +50,14 @@ public final class ClusterHints {
         if (metadata.roles().stream().anyMatch(Role::isSuspended)) {
             hints.add(RoleSnapshot.SUSPENDED_CAUSE);
         }
+        for (Member member : metadata.members()) {
+            NodeStatus status = statuses.get(member.getId());
+            if (status != null && status.maintenance().isSlow()) {
+                hints.add(
+                        "node " + member.info().formatName()
+                                + " is much slower than its peers, which do its work meanwhile; its log says whether the network or its CPUs and disk are the cause");
+            }
+        }
         findWitnessHint(metadata).ifPresent(hints::add);
         hints.addAll(SiteStatus.listHints(metadata));
         hints.addAll(listRackHints(metadata));

@@ -304,6 +304,12 @@ final class ClusterStatusBuilder {
                         "node " + node.address() + " counts as down, because a write to its disk has not completed for "
                                 + DiskStallDetector.STALL_SECONDS + " s; repair the disk or stop the node");
             }
+            if (status != null && !status.maintenance().behindRanges().isEmpty()) {
+                problems.add(
+                        "node " + node.address() + " is slow, and its replicas of ranges "
+                                + formatRanges(status.maintenance().behindRanges())
+                                + " count as failed until they have caught up; those that stay behind for node_down_timeout are moved");
+            }
             if (status != null && !status.isAddressRecorded()) {
                 problems.add("node " + node.address() + " runs at a new address, which the metadata does not list yet");
             }

@@ -83,7 +83,7 @@ final class FailureTolerance {
         return toleratedCount;
     }
 
-    /** Returns the ranges in whose majorities each node counts: it serves, can sync, has disk space, and no log has suspended it. */
+    /** Returns the ranges in whose majorities each node counts: it serves, is not behind, can sync, has disk space, and no log has suspended it. */
     private static Map<Long, BitSet> findCountedRanges(Map<Long, NodeStatus> statuses) {
         Map<Long, BitSet> rangesByNodeId = new HashMap<>();
         statuses.forEach((nodeId, status) -> {
@@ -91,6 +91,7 @@ final class FailureTolerance {
             status.replicas().stream()
                     .filter(replica -> replica.isServing() && canStoreEntries(status))
                     .forEach(replica -> ranges.set(replica.range()));
+            status.maintenance().behindRanges().forEach(ranges::clear);
             rangesByNodeId.put(nodeId, ranges);
         });
         for (NodeStatus status : statuses.values()) {
