@@ -58,7 +58,10 @@ final class PacedSnapshotTest {
     @Test
     @ExpectedFailure(message = "[bytes of later snapshots]")
     void catchesUpIfItsDiskIsSlowerThanTheWrites() {
-        assertCatchesUpDuringLargeWrites(Duration.ofMillis(50));
+        // Whether one latency needs a further snapshot depends on the schedule.
+        for (int latencyMillis : new int[] {50, 60, 70}) {
+            new PacedSnapshotTest().assertCatchesUpDuringLargeWrites(Duration.ofMillis(latencyMillis));
+        }
     }
 
     private void assertCatchesUpDuringLargeWrites(Duration diskLatency) {
