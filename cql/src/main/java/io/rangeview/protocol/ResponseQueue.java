@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadEventLoop;
 import io.rangeview.protocol.codec.SegmentWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -130,15 +131,19 @@ final class ResponseQueue {
         }
     }
 
-    /** A backlog means that new bytes may wait long, which is what direct memory is too small for. */
+    /** A backlog means that new bytes may wait long, which is what direct memory is too small for. A segment is a direct copy anyway. */
     private boolean shouldUseHeap() {
-        return !channel.config().isAutoRead() || usage.getResponseBytes() >= MAX_SLICE_BYTES;
+        return segmentWriter != null || !channel.config().isAutoRead() || usage.getResponseBytes() >= MAX_SLICE_BYTES;
     }
 
     private void requestFlush() {
         if (!isFlushQueued) {
             isFlushQueued = true;
-            channel.eventLoop().execute(flushTask);
+            if (channel.eventLoop() instanceof SingleThreadEventLoop loop) {
+                loop.executeAfterEventLoopIteration(flushTask);
+            } else {
+                channel.eventLoop().execute(flushTask);
+            }
         }
     }
 

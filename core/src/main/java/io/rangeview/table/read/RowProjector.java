@@ -29,14 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowProjector {
     private static final int NULL_LENGTH = -1;
-    private static final int ABSENT = -1;
 
     private final StoreReader store;
     private final ReadRequest request;
     private final ReadMeter meter;
     private final int[] columnIds;
-    private final int[] payloadOffsets;
-    private final int[] cellHeaders;
+    private final CellLocator cells;
     private final boolean selectsOnlyOwnValues;
     private final boolean includesHiddenRows;
     private byte @Nullable [] staticRowKey;
@@ -58,8 +56,7 @@ public final class RowProjector {
             columnIdLimit = Math.max(columnIdLimit, selector.columnId() + 1);
             areOwnValues &= selector.kind() == ReadRequest.Selector.Kind.VALUE && !selector.isStatic();
         }
-        this.payloadOffsets = new int[columnIdLimit];
-        this.cellHeaders = new int[columnIdLimit];
+        this.cells = new CellLocator(columnIdLimit);
         this.selectsOnlyOwnValues = areOwnValues;
         this.includesHiddenRows =
                 columnIds.length > 0 && request.selectors().getFirst().kind() == ReadRequest.Selector.Kind.STORED_KEY;
@@ -93,13 +90,18 @@ public final class RowProjector {
                     && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
         }
         if (columnIds.length > 0) {
-            locateCells(reader, CellSection.getCellCount(header));
+            cells.locateCells(reader, CellSection.getCellCount(header));
         }
+        byte[] record = reader.getArray();
         for (int columnId : columnIds) {
-            if (payloadOffsets[columnId] == ABSENT) {
+            int offset = cells.getPayloadOffset(columnId);
+            int cellHeader = cells.getCellHeader(columnId);
+            if (offset == CellLocator.ABSENT) {
                 output.writeInt(NULL_LENGTH);
+            } else if (CellSection.getKind(cellHeader) == Cell.Kind.INLINE) {
+                output.writeIntPrefixed(record, offset, CellSection.getPayloadLength(cellHeader));
             } else {
-                appendValue(iterator, reader.getArray(), columnId, output);
+                appendLargeValue(iterator, record, columnId, output);
             }
         }
         return true;
@@ -129,26 +131,10 @@ public final class RowProjector {
         return CellSection.isRowExpired(header, reader, Math.min(request.nowSeconds(), request.provenSeconds()));
     }
 
-    private void locateCells(ByteReader reader, int cellCount) {
-        Arrays.fill(payloadOffsets, ABSENT);
-        for (int index = 0; index < cellCount; index++) {
-            int columnId = reader.readVarInt();
-            if (columnId >= payloadOffsets.length) {
-                return;
-            }
-            cellHeaders[columnId] = reader.readVarInt();
-            payloadOffsets[columnId] = reader.skip(CellSection.getPayloadLength(cellHeaders[columnId]));
-        }
-    }
-
-    private void appendValue(StoreIterator iterator, byte[] record, int columnId, ByteWriter output) {
-        int offset = payloadOffsets[columnId];
-        int length = CellSection.getPayloadLength(cellHeaders[columnId]);
-        Cell.Kind kind = CellSection.getKind(cellHeaders[columnId]);
-        if (kind == Cell.Kind.INLINE) {
-            output.writeInt(length).writeRaw(record, offset, length);
-            return;
-        }
+    private void appendLargeValue(StoreIterator iterator, byte[] record, int columnId, ByteWriter output) {
+        int offset = cells.getPayloadOffset(columnId);
+        int length = CellSection.getPayloadLength(cells.getCellHeader(columnId));
+        Cell.Kind kind = CellSection.getKind(cells.getCellHeader(columnId));
         Cell cell = new Cell(columnId, kind, Arrays.copyOfRange(record, offset, offset + length), Stamp.NONE);
         if (cell.isBaseReference()) {
             referencedBytes += cell.getValueLength();
