@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One request of a coordinator to one range, across its attempts. */
 final class Call {
+    private static final int NO_SLOT = -1;
+
     private final long id;
     private final int range;
     private final Operation operation;
     private final Admission admission;
+    private final long startNanos;
     private final long deadlineNanos;
-    private final int firstSlot;
     private final int replicaCount;
+    private int firstSlot = NO_SLOT;
     private int attemptCount;
     private long targetId = ShardRuntime.NO_NODE;
     private long destinationId = ShardRuntime.NO_NODE;
@@ -95,15 +98,15 @@ final class Call {
             int range,
             Operation operation,
             Admission admission,
+            long startNanos,
             long deadlineNanos,
-            int firstSlot,
             int replicaCount) {
         this.id = id;
         this.range = range;
         this.operation = operation;
         this.admission = admission;
         this.deadlineNanos = deadlineNanos;
-        this.firstSlot = firstSlot;
+        this.startNanos = startNanos;
         this.replicaCount = replicaCount;
     }
 
@@ -127,7 +130,25 @@ final class Call {
         return attemptCount;
     }
 
-    /** Returns the slot whose turn it is. */
+    /** Returns when the loop started the call, which is later than its admission. */
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    long getAttemptStartNanos() {
+        return attemptStartNanos;
+    }
+
+    /** A write gets its first slot only once it needs one, because its leader is nearly always known. */
+    boolean hasFirstSlot() {
+        return firstSlot != NO_SLOT;
+    }
+
+    void setFirstSlot(int slot) {
+        firstSlot = slot;
+    }
+
+    /** Returns the slot whose turn it is. It requires {@link #hasFirstSlot}. */
     int getNextSlot() {
         return firstSlot + attemptCount;
     }

@@ -231,7 +231,12 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<Void> write(PartitionWrite write) {
-        return issueBounds.submitWrite(write, writeRouter::write);
+        return write(write, true).thenRun(() -> {});
+    }
+
+    @Override
+    public <T> CompletableFuture<T> write(PartitionWrite write, T result) {
+        return issueBounds.submitWrite(write, boundedWrite -> writeRouter.write(boundedWrite, result));
     }
 
     @Override
@@ -369,8 +374,8 @@ public final class ClusterDatabase implements Database {
     }
 
     private boolean isAtLimit(boolean isWrite) {
-        for (ShardCoordinator coordinator : coordinators) {
-            if (!coordinator.getLimiter(isWrite).isAtLimit()) {
+        for (int index = 0; index < coordinators.size(); index++) {
+            if (!coordinators.get(index).getLimiter(isWrite).isAtLimit()) {
                 return false;
             }
         }

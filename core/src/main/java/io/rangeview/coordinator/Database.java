@@ -111,6 +111,11 @@ public interface Database {
     /** Completes when a majority has synced {@code write} and the leader has applied it. It is applied at most once. */
     CompletableFuture<Void> write(PartitionWrite write);
 
+    /** As {@link #write(PartitionWrite)}, and completes with {@code result}. */
+    default <T> CompletableFuture<T> write(PartitionWrite write, T result) {
+        return write(write).thenApply(_ -> result);
+    }
+
     /** Fails as {@link #write} would, and changes nothing. */
     default CompletableFuture<Void> checkWrite(PartitionWrite write) {
         return CompletableFuture.completedFuture(null);

@@ -5,9 +5,7 @@ import io.rangeview.memory.MemoryUse;
 import io.rangeview.metrics.Counters;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Table;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's unfinished calls, oldest first, and what they count against its limits and statistics. */
 final class PendingCalls {
     private final CoordinatorEnvironment environment;
-    private final Map<Long, Call> callsById = new LinkedHashMap<>();
+    private final CallTable<Call> table;
     private final Int2IntCounterMap viewReadCountsByRange = new Int2IntCounterMap(0);
     private final MemoryAccount writeMemory;
     private final MemoryAccount readMemory;
@@ -24,12 +22,18 @@ final class PendingCalls {
     PendingCalls(CoordinatorEnvironment environment, ReplyReservations replyReservations) {
         this.replyReservations = replyReservations;
         this.environment = environment;
+        this.table = new CallTable<>(environment.runtime().random().nextLong());
         this.writeMemory = environment.getAccount(MemoryUse.WRITE_REQUESTS);
         this.readMemory = environment.getAccount(MemoryUse.READ_REQUESTS);
     }
 
     int getCallCount() {
-        return callsById.size();
+        return table.getCallCount();
+    }
+
+    /** Returns the id that the next added call must have. */
+    long getNextId() {
+        return table.getNextId();
     }
 
     int getViewReadCount(int range) {
@@ -42,15 +46,19 @@ final class PendingCalls {
 
     @Nullable
     Call findCall(long callId) {
-        return callsById.get(callId);
+        return table.findCall(callId);
     }
 
     List<Call> listCalls(Predicate<Call> predicate) {
-        return callsById.values().stream().filter(predicate).toList();
+        return table.listOldestCalls(_ -> true).stream().filter(predicate).toList();
+    }
+
+    List<Call> listCallsStartedBy(long timeNanos) {
+        return table.listOldestCalls(call -> timeNanos - call.getStartNanos() >= 0);
     }
 
     void addCall(Call call) {
-        callsById.put(call.getId(), call);
+        table.addCall(call);
         addViewReadCount(call, 1);
         getAccount(call.getOperation()).addBytes(call.getOperation().getWeightBytes());
     }
@@ -59,7 +67,7 @@ final class PendingCalls {
         call.getAdmission().limiter().releasePermits(call.getAdmission().permitCount());
         call.leaveWindow();
         replyReservations.releaseCall(call);
-        callsById.remove(call.getId());
+        table.removeCall(call.getId());
         addViewReadCount(call, -1);
         getAccount(call.getOperation()).releaseBytes(call.getOperation().getWeightBytes());
     }
@@ -78,10 +86,7 @@ final class PendingCalls {
     }
 
     void abandonExpiredCalls(long nowNanos) {
-        callsById.values().stream()
-                .takeWhile(call -> call.isExpired(nowNanos))
-                .toList()
-                .forEach(this::abandonCall);
+        table.listOldestCalls(call -> call.isExpired(nowNanos)).forEach(this::abandonCall);
     }
 
     /** Fails the call with the cause of its last refusal, or as a timeout. */

@@ -113,6 +113,9 @@ final class ReplicaSelector {
 
     /** Returns the reachable replica whose turn it is, or 0. */
     long findNextReplica(Call call) {
+        if (!call.hasFirstSlot()) {
+            call.setFirstSlot(chooseFirstSlot(call.getRange(), call.getOperation(), 0));
+        }
         List<Long> replicaIds = getReplicaIds(call.getRange(), call.getOperation());
         long ownId = environment.runtime().nodeId();
         ReadRequest viewRead = call.getOperation().findViewRead();

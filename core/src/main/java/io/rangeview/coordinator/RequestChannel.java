@@ -92,7 +92,7 @@ final class RequestChannel {
                     reply -> runtime.loop().execute(() -> replyHandler.handleReply(callId, attempt, reply)));
             return;
         }
-        long nowNanos = runtime.getNowNanos();
+        long nowNanos = call.getAttemptStartNanos();
         boolean statesAllowance = !call.getOperation().isWrite()
                 && environment.metadata().get().features().activeVersion() >= FeatureVersions.CORRECTED_APPLY;
         long allowedBytes = statesAllowance ? reservations.getAllowedBytes(call) : 0;

@@ -91,7 +91,7 @@ public final class ShardCoordinator {
     private long lastOverloadNanos;
 
     private long transitNanos;
-    private long nextCallId;
+
     private boolean isTickScheduled;
 
     public ShardCoordinator(
@@ -123,7 +123,7 @@ public final class ShardCoordinator {
         this.writeLimiter = ConcurrencyLimiter.createForWrites(runtime.shardCount(), runtime.getNowNanos());
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.lastOverloadNanos = runtime.getNowNanos() - ServiceLimits.MAX_VIEW_LAG_NANOS;
-        this.nextCallId = runtime.random().nextLong();
+
         environment.transport().addPeerListener((nodeId, isReachable) -> {
             selector.recordReachability(nodeId, isReachable);
             if (!isReachable) {
@@ -244,12 +244,20 @@ public final class ShardCoordinator {
     }
 
     private void startCall(int range, Call.Operation operation, Call.Admission admission) {
-        long deadlineNanos = runtime.getNowNanos() + requestTimeoutNanos;
-        // In overload the other replicas have no time either, and would read their files.
-        int firstSlot = selector.chooseFirstSlot(
-                range, operation, readThrottle.isOverloaded() ? 0 : calls.getViewReadCount(range));
+        long nowNanos = runtime.getNowNanos();
         Call call = new Call(
-                nextCallId++, range, operation, admission, deadlineNanos, firstSlot, selector.countSlots(operation));
+                calls.getNextId(),
+                range,
+                operation,
+                admission,
+                nowNanos,
+                nowNanos + requestTimeoutNanos,
+                selector.countSlots(operation));
+        if (!operation.isWrite()) {
+            // In overload the other replicas have no time either, and would read their files.
+            call.setFirstSlot(selector.chooseFirstSlot(
+                    range, operation, readThrottle.isOverloaded() ? 0 : calls.getViewReadCount(range)));
+        }
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);
         getRetryBudget(call).recordRequest();
@@ -295,12 +303,12 @@ public final class ShardCoordinator {
             startAttempt(call, snapshotNodeId);
             return;
         }
-        long unreachableLeaderId =
-                call.getOperation().isWrite() ? leaders.findUnreachableLeader(call.getRange()) : ShardRuntime.NO_NODE;
-        long leaderId = call.getOperation().isWrite()
-                ? leaders.findLeader(call.getRange(), call.getAttemptCount())
+        boolean isWrite = call.getOperation().isWrite();
+        long leaderId = isWrite ? leaders.findLeader(call.getRange(), call.getAttemptCount()) : ShardRuntime.NO_NODE;
+        long unreachableLeaderId = isWrite && leaderId == ShardRuntime.NO_NODE
+                ? leaders.findUnreachableLeader(call.getRange())
                 : ShardRuntime.NO_NODE;
-        if (leaderId == ShardRuntime.NO_NODE && unreachableLeaderId != ShardRuntime.NO_NODE) {
+        if (unreachableLeaderId != ShardRuntime.NO_NODE) {
             long relayId = relays.selectRelay(
                     unreachableLeaderId, environment.metadata().get().getReplicas(call.getRange()));
             if (relayId != ShardRuntime.NO_NODE) {
@@ -546,7 +554,9 @@ public final class ShardCoordinator {
     private void handleTick() {
         long nowNanos = runtime.getNowNanos();
         calls.abandonExpiredCalls(nowNanos);
-        for (Call call : calls.listCalls(call -> hasAttemptTimedOut(call, nowNanos))) {
+        List<Call> timedOutCalls = calls.listCallsStartedBy(nowNanos - ATTEMPT_TIMEOUT_NANOS);
+        timedOutCalls.removeIf(call -> !hasAttemptTimedOut(call, nowNanos));
+        for (Call call : timedOutCalls) {
             if (getRetryBudget(call).tryAcquireRetry()) {
                 repeatAttempt(call);
             }

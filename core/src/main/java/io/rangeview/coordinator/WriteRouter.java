@@ -40,8 +40,8 @@ final class WriteRouter implements PartSender {
         this.coordinatorOfRange = coordinatorOfRange;
     }
 
-    CompletableFuture<Void> write(PartitionWrite write) {
-        return submitWrite(write, EncodedWrite.create(WriteKind.PLAIN, write), _ -> null);
+    <T> CompletableFuture<T> write(PartitionWrite write, T result) {
+        return submitWrite(write, EncodedWrite.create(WriteKind.PLAIN, write), _ -> result);
     }
 
     /** The check has no resend hash, which would make the write itself a resend. */

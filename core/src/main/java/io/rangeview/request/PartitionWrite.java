@@ -196,8 +196,11 @@ public record PartitionWrite(
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(tableId).writeVarLong(schemaVersion);
-        writer.writeList(partitionKey, (value, output) -> output.writeBytes(value));
-        writer.writeList(operations, RowOperation::writeTo);
+        RowOperation.writeKey(partitionKey, writer);
+        writer.writeVarLong(operations.size());
+        for (int index = 0; index < operations.size(); index++) {
+            operations.get(index).writeTo(writer);
+        }
         timestamp.writeTo(writer);
         writer.writeBoolean(isRefusable)
                 .writeByte((conditions == null ? 0 : CONDITIONS_FLAG)

@@ -93,8 +93,11 @@ public sealed interface RowOperation extends Encodable {
             boolean isExtended = isCopy || ttlSeconds != 0 || !elementUpdates.isEmpty();
             int ordinaryTag = isExtended ? EXTENDED_UPSERT_TAG : UPSERT_TAG;
             writer.writeByte(isCopy ? COPIED_UPSERT_TAG : ordinaryTag);
-            writer.writeList(clustering, (value, output) -> output.writeBytes(value));
-            writer.writeBoolean(isInsert).writeList(assignments, Assignment::writeTo);
+            writeKey(clustering, writer);
+            writer.writeBoolean(isInsert).writeVarLong(assignments.size());
+            for (int index = 0; index < assignments.size(); index++) {
+                assignments.get(index).writeTo(writer);
+            }
             if (isExtended) {
                 writer.writeList(elementUpdates, ElementUpdate::writeTo).writeVarLong(ttlSeconds);
             }
@@ -108,7 +111,7 @@ public sealed interface RowOperation extends Encodable {
     record DeleteRow(List<byte[]> clustering) implements RowOperation {
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(DELETE_ROW_TAG).writeList(clustering, (value, output) -> output.writeBytes(value));
+            writeKey(clustering, writer.writeByte(DELETE_ROW_TAG));
         }
     }
 
@@ -165,6 +168,14 @@ public sealed interface RowOperation extends Encodable {
                 new Timestamped(timestamped.micros(), timestamped.operation().reduceTtl(elapsedSeconds));
             default -> this;
         };
+    }
+
+    /** Encodes the values of a partition key or clustering as a list of byte strings. */
+    static void writeKey(List<byte[]> values, ByteWriter writer) {
+        writer.writeVarLong(values.size());
+        for (int index = 0; index < values.size(); index++) {
+            writer.writeBytes(values.get(index));
+        }
     }
 
     static RowOperation readFrom(ByteReader reader) {

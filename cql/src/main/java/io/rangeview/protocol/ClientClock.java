@@ -135,7 +135,8 @@ final class ClientClock {
                 - Math.min(currentWindow.minOffsetMicros, previousWindow.minOffsetMicros);
     }
 
-    private boolean hasFallen(long timestampMicros) {
+    /** Returns whether a request with a higher timestamp has been answered. */
+    boolean hasFallen(long timestampMicros) {
         return timestampMicros < getMaxAnsweredMicros();
     }
 

@@ -87,7 +87,10 @@ final class RequestTracker {
         if (request instanceof Prepare) {
             prepareCount.incrementAndGet();
         }
-        if (isEstimated(request) && clientClock.mayHaveStepped(getTimestampMicros(request), getMonotonicMicros())) {
+        long timestampMicros = getTimestampMicros(request);
+        if (clientClock.hasFallen(timestampMicros)
+                && isEstimated(request)
+                && clientClock.mayHaveStepped(timestampMicros, getMonotonicMicros())) {
             heldWrites.add(new HeldWrite(request, client, action));
             if (holdTimer == null) {
                 holdTimer = loop.schedule(() -> releaseWrites(false), MAX_HOLD_MILLIS, TimeUnit.MILLISECONDS);
@@ -137,11 +140,10 @@ final class RequestTracker {
     }
 
     static long getTimestampMicros(Message request) {
-        return switch (request) {
-            case StatementRequest statement -> statement.options.timestampMicros();
-            case Batch batch -> batch.defaultTimestamp;
-            default -> QueryOptions.NO_TIMESTAMP;
-        };
+        if (request instanceof StatementRequest statement) {
+            return statement.options.timestampMicros();
+        }
+        return request instanceof Batch batch ? batch.defaultTimestamp : QueryOptions.NO_TIMESTAMP;
     }
 
     /** @param isClockSteady whether a later request has shown that the client's clock has not stepped back */

@@ -51,7 +51,7 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
         preparedId = opcode == Opcode.QUERY ? NO_PREPARED_ID : primitives.readShortBytes(body);
         boolean isVersion5 = header.version() == Version.V5;
         if (isVersion5 && opcode == Opcode.EXECUTE) {
-            primitives.readShortBytes(body);
+            ByteBufCodec.skipBytes(body, primitives.readUnsignedShort(body));
         }
         consistency = primitives.readUnsignedShort(body);
         int flags = isVersion5 ? primitives.readInt(body) : primitives.readByte(body) & (QueryFlag.WITH_KEYSPACE - 1);

@@ -101,6 +101,10 @@ public final class PlanMemory {
             countedBytes += addedBytes;
         }
 
+        boolean holdsBytes() {
+            return countedBytes > 0;
+        }
+
         public void releaseBytes() {
             if (countedBytes > 0) {
                 queue.releaseBytes(countedBytes);

@@ -23,6 +23,7 @@ import io.rangeview.query.parse.RoleStatement;
 import io.rangeview.query.parse.SchemaStatement;
 import io.rangeview.query.parse.Statement;
 import io.rangeview.query.parse.StatementParser;
+import io.rangeview.query.parse.WriteStatement;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.plan.Plan;
@@ -238,7 +239,9 @@ public final class QueryProcessor {
             @Nullable StatementAttempt attempt) {
         ClusterMetadata metadata = database.getMetadata();
         authorizer.checkAccess(statement.getParsedStatement().statement(), client, metadata);
-        return runWithBudget(reservePlanMemory(statement, metadata), (memory, budget) -> {
+        boolean isSingleWrite = statement.getParsedStatement().statement() instanceof WriteStatement write
+                && !(write instanceof WriteStatement.Merge);
+        return runWithBudget(reservePlanMemory(statement, metadata), isSingleWrite, (memory, budget) -> {
             Plan plan = cache.getPlan(statement, metadata.schema(), planner, preparedId, client.writerId());
             Table formerView = plan.findFormerView(options);
             if (formerView != null) {
@@ -265,6 +268,7 @@ public final class QueryProcessor {
         ValueGenerator writeGenerator = createWriteGenerator(options, client);
         return runWithBudget(
                 planReservation,
+                false,
                 (memory, budget) -> BatchPlan.executeBatch(
                         batch.kind(),
                         new BatchBinder(cache, planner, authorizer, writeGenerator, planReservation)
@@ -305,9 +309,14 @@ public final class QueryProcessor {
                 attempt);
     }
 
-    /** The values that functions build count as a result until the request ends, which also releases {@code planReservation}. */
+    /**
+     * The values that functions build count as a result until the request ends, which also releases {@code planReservation}.
+     *
+     * @param evaluatesAtOnce whether {@code action} evaluates each of its terms before it returns. If that reserves nothing, nothing needs a release
+     */
     private CompletableFuture<QueryResult> runWithBudget(
             PlanMemory.Reservation planReservation,
+            boolean evaluatesAtOnce,
             BiFunction<ResultMemory, FunctionBudget, CompletableFuture<QueryResult>> action) {
         ResultMemory memory = resultMemory.createRequestAccount();
         ResultMemory.Reservation reservation = memory.createReservation();
@@ -319,7 +328,11 @@ public final class QueryProcessor {
                         "the node has no memory left for the large values that functions and literals build");
             }
         });
-        return captureFailure(() -> action.apply(memory, budget)).whenComplete((_, _) -> {
+        CompletableFuture<QueryResult> result = captureFailure(() -> action.apply(memory, budget));
+        if (evaluatesAtOnce && !budget.hasReservedBytes() && !planReservation.holdsBytes()) {
+            return result;
+        }
+        return result.whenComplete((_, _) -> {
             reservation.releaseBytes();
             planReservation.releaseBytes();
         });

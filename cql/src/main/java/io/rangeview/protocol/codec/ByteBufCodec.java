@@ -198,6 +198,10 @@ public final class ByteBufCodec implements PrimitiveCodec<ByteBuf> {
         destination.writeBytes(bytes);
     }
 
+    public static void skipBytes(ByteBuf source, int length) {
+        checkReadable(source, length).skipBytes(length);
+    }
+
     private static String readUtf8(ByteBuf source, int length) {
         checkReadable(source, length);
         if (!ByteBufUtil.isText(source, source.readerIndex(), length, StandardCharsets.UTF_8)) {

@@ -44,8 +44,13 @@ public final class SegmentReader {
             if (body == null) {
                 return null;
             }
+            int bodyIndex = body.readerIndex();
             // The library would leak a reference if decompression fails.
             ByteBuf payload = codec.decode(header, Unpooled.unreleasableBuffer(body)).payload;
+            if (header.uncompressedPayloadLength <= 0) {
+                // Each read of the library's slice would pass through the wrapper.
+                payload = body.slice(bodyIndex, header.payloadLength);
+            }
             header = null;
             segmentCount++;
             return payload;

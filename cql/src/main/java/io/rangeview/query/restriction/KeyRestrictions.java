@@ -20,6 +20,8 @@ import java.util.Set;
 public final class KeyRestrictions {
     private static final String KEY_COUNT_NAME = "the number of keys that the IN restrictions select";
 
+    private static final List<List<byte[]>> EMPTY_PRODUCT = List.of(List.of());
+
     private final Table table;
     private final List<Equality> partitionKey;
     private final List<Equality> clusteringPrefix;
@@ -172,8 +174,12 @@ public final class KeyRestrictions {
     }
 
     private static List<List<byte[]>> evaluateProduct(List<Equality> equalities, Scope scope, int repetitionCount) {
+        if (equalities.isEmpty()) {
+            return EMPTY_PRODUCT;
+        }
         List<List<byte[]>> keys = List.of(new ArrayList<>(equalities.size()));
-        for (Equality equality : equalities) {
+        for (int index = 0; index < equalities.size(); index++) {
+            Equality equality = equalities.get(index);
             if (equality.isSingleValued() && keys.size() == 1) {
                 KeyTerms.appendValues(equality.tuples().getFirst(), equality.columns(), scope, keys.getFirst());
                 continue;

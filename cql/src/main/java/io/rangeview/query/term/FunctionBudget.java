@@ -53,6 +53,11 @@ public final class FunctionBudget {
                 QueryLimits.MAX_FUNCTION_WORK_UNITS / limitDivisor);
     }
 
+    /** Returns whether any value has been built, and has reserved memory. */
+    public boolean hasReservedBytes() {
+        return reservedBytes > 0;
+    }
+
     /** Counts a value that was built. */
     void addBytes(int addedByteCount) {
         byteCount += addedByteCount;

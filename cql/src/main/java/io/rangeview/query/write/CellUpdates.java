@@ -40,7 +40,9 @@ record CellUpdates(List<CellUpdate> updates) {
             List<RowOperation> operations) {
         List<RowOperation.Assignment> assignments = new ArrayList<>(updates.size());
         List<ElementUpdate> elementUpdates = List.of();
-        for (CellUpdate update : splitPartlyUnsetValues(scope)) {
+        List<CellUpdate> splitUpdates = splitPartlyUnsetValues(scope);
+        for (int index = 0; index < splitUpdates.size(); index++) {
+            CellUpdate update = splitUpdates.get(index);
             byte[] value = update.value().evaluate(scope);
             ElementUpdate.Kind kind = update.kind();
             if (kind != null) {
@@ -54,9 +56,9 @@ record CellUpdates(List<CellUpdate> updates) {
             }
         }
         if (isInsert || !assignments.isEmpty() || !elementUpdates.isEmpty()) {
-            for (List<byte[]> clustering : clusterings) {
+            for (int index = 0; index < clusterings.size(); index++) {
                 operations.add(new RowOperation.Upsert(
-                        clustering, isInsert, assignments, elementUpdates, ttlSeconds, readMicros));
+                        clusterings.get(index), isInsert, assignments, elementUpdates, ttlSeconds, readMicros));
             }
         }
     }

@@ -61,7 +61,9 @@ record CompiledWrite(
     List<Mutation> evaluateMutations(Scope boundScope) {
         Scope scope = json == null ? boundScope : json.decodeRow(boundScope);
         List<List<byte[]>> partitionKeys = restrictions.evaluatePartitionKeys(scope);
-        partitionKeys.forEach(this::checkPartitionKey);
+        for (int index = 0; index < partitionKeys.size(); index++) {
+            checkPartitionKey(partitionKeys.get(index));
+        }
         if (kind == OperationKind.DELETE_RANGES) {
             return createRangeDeletions(scope, partitionKeys);
         }
@@ -73,8 +75,8 @@ record CompiledWrite(
         List<Condition> conditions =
                 condition == null ? List.of() : condition.evaluateConditions(scope, clusterings.getFirst());
         List<Mutation> mutations = new ArrayList<>(partitionKeys.size());
-        for (List<byte[]> key : partitionKeys) {
-            mutations.add(new Mutation(key, operations, conditions));
+        for (int index = 0; index < partitionKeys.size(); index++) {
+            mutations.add(new Mutation(partitionKeys.get(index), operations, conditions));
         }
         return mutations;
     }

@@ -26,7 +26,7 @@ final class WriteDispatcher {
 
     static CompletableFuture<QueryResult> sendWrites(Database database, List<PartitionWrite> writes) {
         if (writes.size() == 1) {
-            return database.write(writes.getFirst()).thenApply(_ -> QueryResult.Empty.INSTANCE);
+            return database.write(writes.getFirst(), QueryResult.Empty.INSTANCE);
         }
         Attempt attempt =
                 writes.isEmpty() ? null : writes.getFirst().timestamp().attempt();
@@ -69,8 +69,8 @@ final class WriteDispatcher {
             return CompletableFuture.completedFuture(QueryResult.Empty.INSTANCE);
         }
         int endIndex = Math.min(startIndex + WINDOW_SIZE, writes.size());
-        List<CompletableFuture<Void>> futures = writes.subList(startIndex, endIndex).stream()
-                .map(database::write)
+        List<CompletableFuture<Boolean>> futures = writes.subList(startIndex, endIndex).stream()
+                .map(write -> database.write(write, true))
                 .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(combineFailures(futures, startIndex, writes)))
@@ -78,11 +78,11 @@ final class WriteDispatcher {
     }
 
     private static Throwable combineFailures(
-            List<CompletableFuture<Void>> futures, int earlierCount, List<PartitionWrite> writes) {
+            List<CompletableFuture<Boolean>> futures, int earlierCount, List<PartitionWrite> writes) {
         int appliedCount = earlierCount;
         boolean areAllRefusals = true;
         Throwable lastFailure = null;
-        for (CompletableFuture<Void> future : futures) {
+        for (CompletableFuture<Boolean> future : futures) {
             if (!future.isCompletedExceptionally()) {
                 appliedCount++;
                 continue;

@@ -5,23 +5,27 @@ import io.rangeview.query.api.ColumnSpecification;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Plan;
+import io.rangeview.query.term.Scope;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.WriteTimestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns bound values into one {@link PartitionWrite} for each partition. It validates all before it sends any. */
 public final class WritePlan implements Plan {
     private final CompiledWrite write;
+    private final List<CompiledWrite> statements;
     private final List<ColumnSpecification> variables;
     private final @Nullable ConditionalWriter conditionalWriter;
 
     WritePlan(CompiledWrite write, List<ColumnSpecification> variables) {
         this.write = write;
+        this.statements = List.of(write);
         this.variables = variables;
-        this.conditionalWriter = write.condition() == null ? null : new ConditionalWriter(List.of(write), false);
+        this.conditionalWriter = write.condition() == null ? null : new ConditionalWriter(statements, false);
     }
 
     @Override
@@ -63,13 +67,14 @@ public final class WritePlan implements Plan {
                         mutations.size() == 1));
             }
         }
-        return new ResendGuard(execution, List.of(write), _ -> execution.scope())
+        IntFunction<Scope> scopes = _ -> execution.scope();
+        return new ResendGuard(execution, statements, scopes)
                 .sendWrites(
                         writes,
                         hashedWrites -> OmittedFieldCheck.checkAndSend(
                                 execution,
-                                List.of(write),
-                                _ -> execution.scope(),
+                                statements,
+                                scopes,
                                 () -> sendWrites(execution.database(), hashedWrites, mutations)));
     }
 
