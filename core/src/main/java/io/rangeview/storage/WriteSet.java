@@ -51,17 +51,21 @@ public final class WriteSet {
     private static final Kind[] KINDS = Kind.values();
     private static final Family[] FAMILIES = Family.values();
 
-    // The fields of an operation in the table. A copied value follows its key.
+    // The fields of an operation in the table. A value that is not adopted is in the array of its key.
     private static final int TYPE = 0;
     private static final int CHUNK_INDEX = 1;
     private static final int KEY_OFFSET = 2;
     private static final int KEY_LENGTH = 3;
     private static final int VALUE_LENGTH = 4;
     private static final int ADOPTED_INDEX = 5;
-    private static final int FIELD_COUNT = 6;
+    private static final int VALUE_OFFSET = 6;
+    private static final int FIELD_COUNT = 7;
     private static final int NOT_ADOPTED = -1;
 
-    /** The chunks and the adopted values. */
+    /** The adopted index of an operation whose key and value are in an array of the caller. */
+    private static final int SHARED = -2;
+
+    /** The chunks, the shared arrays and the adopted values. */
     private final List<byte[]> arrays = new ArrayList<>();
 
     private int[] table = {};
@@ -88,6 +92,21 @@ public final class WriteSet {
             addOperation(Kind.PUT, family, key.getArray(), key.getOffset(), key.getLength(), value.getLength());
             appendBytes(value.getArray(), value.getOffset(), value.getLength());
         }
+    }
+
+    /** Adds a put of {@link Family#ROWS} without a copy. Both slices must be of one array, which nobody may change until {@link #clearOperations}. */
+    @SuppressWarnings("ReferenceEquality")
+    public void putSharedRow(ByteSlice key, ByteSlice value) {
+        if (key.getArray() != value.getArray()) {
+            throw new IllegalArgumentException("key and value must be slices of one array");
+        }
+        if (arrays.isEmpty() || arrays.getLast() != key.getArray()) {
+            arrays.add(key.getArray());
+        }
+        int row = addRow(Kind.PUT, Family.ROWS, arrays.size() - 1, key.getOffset(), key.getLength(), value.getLength());
+        table[row + VALUE_OFFSET] = value.getOffset();
+        table[row + ADOPTED_INDEX] = SHARED;
+        byteCount += key.getLength() + value.getLength();
     }
 
     public void delete(Family family, byte[] key) {
@@ -119,7 +138,7 @@ public final class WriteSet {
             } else {
                 int valueLength = other.table[row + VALUE_LENGTH];
                 addOperation(other.getKind(index), other.getFamily(index), source, keyOffset, keyLength, valueLength);
-                appendBytes(source, keyOffset + keyLength, valueLength);
+                appendBytes(source, other.table[row + VALUE_OFFSET], valueLength);
             }
         }
     }
@@ -130,6 +149,9 @@ public final class WriteSet {
             throw new IllegalArgumentException("operation " + operationIndex + " is a " + getKind(operationIndex));
         }
         int row = getRow(operationIndex);
+        if (table[row + ADOPTED_INDEX] == SHARED) {
+            throw new IllegalArgumentException("operation " + operationIndex + " has a shared value");
+        }
         byteCount += value.length - table[row + VALUE_LENGTH];
         table[row + VALUE_LENGTH] = value.length;
         table[row + ADOPTED_INDEX] = arrays.size();
@@ -225,9 +247,7 @@ public final class WriteSet {
         return isValueAdopted(operationIndex)
                 ? value.setBytes(arrays.get(table[row + ADOPTED_INDEX]), 0, table[row + VALUE_LENGTH])
                 : value.setBytes(
-                        arrays.get(table[row + CHUNK_INDEX]),
-                        table[row + KEY_OFFSET] + table[row + KEY_LENGTH],
-                        table[row + VALUE_LENGTH]);
+                        arrays.get(table[row + CHUNK_INDEX]), table[row + VALUE_OFFSET], table[row + VALUE_LENGTH]);
     }
 
     public byte[] copyKey(int operationIndex) {
@@ -272,18 +292,25 @@ public final class WriteSet {
         if (chunkIndex < 0 || chunk.length - chunkLength < keyLength + valueLength) {
             startChunk(keyLength + valueLength);
         }
+        addRow(kind, family, chunkIndex, chunkLength, keyLength, valueLength);
+        appendBytes(keyArray, keyOffset, keyLength);
+    }
+
+    /** Adds an operation whose value follows its key to the table, and returns its offset there. */
+    private int addRow(Kind kind, Family family, int arrayIndex, int keyOffset, int keyLength, int valueLength) {
         int row = operationCount * FIELD_COUNT;
         if (row == table.length) {
             table = Arrays.copyOf(table, Math.max(4 * FIELD_COUNT, 2 * row));
         }
         table[row + TYPE] = kind.ordinal() << Byte.SIZE | family.ordinal();
-        table[row + CHUNK_INDEX] = chunkIndex;
-        table[row + KEY_OFFSET] = chunkLength;
+        table[row + CHUNK_INDEX] = arrayIndex;
+        table[row + KEY_OFFSET] = keyOffset;
+        table[row + VALUE_OFFSET] = keyOffset + keyLength;
         table[row + KEY_LENGTH] = keyLength;
         table[row + VALUE_LENGTH] = valueLength;
         table[row + ADOPTED_INDEX] = NOT_ADOPTED;
         operationCount++;
-        appendBytes(keyArray, keyOffset, keyLength);
+        return row;
     }
 
     private void startChunk(int minBytes) {
@@ -305,6 +332,9 @@ public final class WriteSet {
     private void overwriteCopiedBytes() {
         for (int index = 0; index < operationCount; index++) {
             int row = index * FIELD_COUNT;
+            if (table[row + ADOPTED_INDEX] == SHARED) {
+                continue;
+            }
             int length = table[row + KEY_LENGTH] + (isValueAdopted(index) ? 0 : table[row + VALUE_LENGTH]);
             int offset = table[row + KEY_OFFSET];
             Arrays.fill(arrays.get(table[row + CHUNK_INDEX]), offset, offset + length, RELEASED_BYTE);
@@ -312,7 +342,7 @@ public final class WriteSet {
     }
 
     private boolean isValueAdopted(int operationIndex) {
-        return table[getRow(operationIndex) + ADOPTED_INDEX] != NOT_ADOPTED;
+        return table[getRow(operationIndex) + ADOPTED_INDEX] >= 0;
     }
 
     private int getRow(int operationIndex) {

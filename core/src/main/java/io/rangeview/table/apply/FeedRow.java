@@ -94,13 +94,14 @@ public final class FeedRow {
                 key.toByteArray(), record == null ? null : record.toByteArray(), List.of(), List.of(), baseKeyHash);
     }
 
+    /** The array of a plain row must not change while {@code writes} has the row. */
     public void addTo(WriteSet writes) {
         if (mutation != null) {
             mutation.addTo(writes);
         } else if (isDelete) {
             writes.delete(Family.ROWS, key);
         } else {
-            writes.put(Family.ROWS, key, record);
+            writes.putSharedRow(key, record);
         }
     }
 }

@@ -47,6 +47,7 @@ public final class FeedSource implements ReplicaObserver {
     private final Set<OutgoingFeed> drainingFeeds = new HashSet<>();
 
     private final FeedControl control = new Control();
+    private final FrameBuilderPool frameBuilders = new FrameBuilderPool();
     private final FeedIndex feedIndex;
     private final RecentDeltas recentDeltas;
     private final MemoryAccount queuePool;
@@ -201,8 +202,8 @@ public final class FeedSource implements ReplicaObserver {
             stream.getSender().sendNow(new StreamEvent.Rejection(start.feedNumber(), RejectionCause.UNAVAILABLE));
             return;
         }
-        OutgoingFeed feed =
-                new OutgoingFeed(runtime.clock(), featureVersionSupplier, stream.getSender(), replica, join, start);
+        OutgoingFeed feed = new OutgoingFeed(
+                runtime.clock(), featureVersionSupplier, stream.getSender(), frameBuilders, replica, join, start);
         stream.addFeed(feed);
         getOrCreateSource(replica, replica.getAppliedIndex()).addFeed(feed);
     }

@@ -8,8 +8,8 @@ import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameBuilder;
 import io.rangeview.view.stream.FrameKind;
-import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import java.util.ArrayList;
@@ -35,6 +35,7 @@ final class OutgoingFeed {
     private final Clock clock;
     private final IntSupplier featureVersionSupplier;
     private final StreamSender sender;
+    private final FrameBuilderPool builders;
     private final BaseReplica replica;
     private final int number;
     private final int viewId;
@@ -43,13 +44,14 @@ final class OutgoingFeed {
     private Stage stage = Stage.VALIDATING;
     private FeedPosition position;
     private long subscriberCursor;
-    private @Nullable OpenFrame openFrame;
+
+    /** The deltas of the next live frame. */
+    private @Nullable FrameBuilder openFrame;
+
+    private long openFrameMicros;
 
     private int unacknowledgedFrameCount;
     private long lastPacedFrameNanos;
-
-    /** The deltas of the next live frame. */
-    private record OpenFrame(long writeTimeMicros, FrameRows rows, List<Long> logIndexes) {}
 
     enum Stage {
         /** Waits until the replica has reached the high-water mark and its chain is known to match. */
@@ -70,12 +72,14 @@ final class OutgoingFeed {
             Clock clock,
             IntSupplier featureVersionSupplier,
             StreamSender sender,
+            FrameBuilderPool builders,
             BaseReplica replica,
             StreamRequest.Join join,
             StreamRequest.FeedStart start) {
         this.clock = clock;
         this.featureVersionSupplier = featureVersionSupplier;
         this.sender = sender;
+        this.builders = builders;
         this.replica = replica;
         this.number = start.feedNumber();
         this.viewId = join.viewId();
@@ -121,7 +125,7 @@ final class OutgoingFeed {
             sender.sendDeferrable(new StreamEvent.Queued(number));
         }
         if (nextStage == Stage.CLOSED && openFrame != null) {
-            takeOpenFrame();
+            builders.returnBuilder(takeOpenFrame());
         }
         stage = nextStage;
         runAcknowledgementCallbacks();
@@ -170,20 +174,20 @@ final class OutgoingFeed {
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */
     boolean addDelta(ViewDeltas.Cursor delta, long writeTimeMicros) {
-        OpenFrame frame = openFrame;
+        FrameBuilder frame = openFrame;
         boolean isFirst = frame == null;
         if (frame == null) {
-            frame = new OpenFrame(writeTimeMicros, new FrameRows(), new ArrayList<>(2));
+            frame = builders.takeBuilder();
             openFrame = frame;
+            openFrameMicros = writeTimeMicros;
             sender.addOpenFrames(1);
         }
-        frame.rows().addDelta(delta);
-        frame.logIndexes().add(delta.getIndex());
+        frame.addDelta(delta);
         return isFirst;
     }
 
-    private OpenFrame takeOpenFrame() {
-        OpenFrame frame = requireNonNull(openFrame);
+    private FrameBuilder takeOpenFrame() {
+        FrameBuilder frame = requireNonNull(openFrame);
         openFrame = null;
         sender.addOpenFrames(-1);
         return frame;
@@ -191,16 +195,18 @@ final class OutgoingFeed {
 
     /** Sends the added deltas, which are all up to {@code newPosition}. */
     void sendLiveFrame(FeedPosition newPosition) {
-        OpenFrame frame = takeOpenFrame();
-        frame.rows().trimCapacity();
+        FrameBuilder frame = takeOpenFrame();
         sender.sendDeferrable(new StreamEvent.Frame(
                 number,
                 FrameKind.LIVE,
                 subscriberCursor,
                 newPosition,
-                frame.writeTimeMicros(),
-                frame.rows(),
-                featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY ? frame.logIndexes() : List.of()));
+                openFrameMicros,
+                frame.buildRows(),
+                featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY
+                        ? frame.buildLogIndexes()
+                        : List.of()));
+        builders.returnBuilder(frame);
         recordSentPosition(newPosition);
     }
 

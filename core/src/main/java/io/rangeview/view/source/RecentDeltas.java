@@ -66,19 +66,24 @@ final class RecentDeltas {
         void releaseBatches(long index, Consumer<DeltaBatch> sender) {
             while (!unreleasedBatches.isEmpty()) {
                 UnreleasedBatch first = unreleasedBatches.getFirst();
+                boolean isComplete = first.batch().end().cursor() <= index;
+                if (isComplete) {
+                    // This sequential copy loads the deltas into the CPU's cache faster than the sender's parsing
+                    // would.
+                    removeFirstBatch();
+                    lastArchiveAddress = archive.appendBatch(
+                            first.batch(),
+                            first.byteCount(),
+                            lastArchiveAddress,
+                            removalListener,
+                            clock.getMonotonicNanos());
+                }
                 if (first.batch().deltas().getFirstIndex() <= index) {
                     sender.accept(first.batch());
                 }
-                if (first.batch().end().cursor() > index) {
+                if (!isComplete) {
                     break;
                 }
-                removeFirstBatch();
-                lastArchiveAddress = archive.appendBatch(
-                        first.batch(),
-                        first.byteCount(),
-                        lastArchiveAddress,
-                        removalListener,
-                        clock.getMonotonicNanos());
             }
             enforceLimit();
         }

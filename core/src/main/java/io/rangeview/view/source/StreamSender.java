@@ -38,6 +38,11 @@ final class StreamSender {
     private final CoalescedTask flusher;
     private final CoalescedTask deferredFlusher;
     private int openFrameCount;
+
+    /** Whether this turn flushes the lanes. Its further events share {@link #queueingNanos}. */
+    private boolean isFlushDue;
+
+    private long queueingNanos;
     private boolean isFlushUrgent;
     private boolean isWaitingForCredit;
     private boolean isWaitingForTransport;
@@ -101,8 +106,12 @@ final class StreamSender {
         }
         long byteCount = addEvent(live, event);
         livePool.addBytes(byteCount);
+        if (isFlushDue) {
+            return;
+        }
         boolean mayWait =
                 !isFlushUrgent && live.queuedBytes < MAX_DEFERRED_BYTES && transport.defersMessagesTo(subscriberId);
+        isFlushDue = !mayWait;
         (mayWait ? deferredFlusher : flusher).requestRun();
     }
 
@@ -159,12 +168,14 @@ final class StreamSender {
             return 0;
         }
         long byteCount = event.getByteCount();
-        lane.queue.addLast(new QueuedEvent(event, byteCount, runtime.getNowNanos()));
+        queueingNanos = isFlushDue ? queueingNanos : runtime.getNowNanos();
+        lane.queue.addLast(new QueuedEvent(event, byteCount, queueingNanos));
         lane.queuedBytes += byteCount;
         return byteCount;
     }
 
     private void flushLanes() {
+        isFlushDue = false;
         while (live.canSend()) {
             long queuedBytes = live.queuedBytes;
             SubscriberMessage message = takeMessage(Lane.LIVE, live);

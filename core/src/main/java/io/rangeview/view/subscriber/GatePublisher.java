@@ -96,6 +96,9 @@ final class GatePublisher {
 
     /** Closes what the next batch closes, and returns the states to publish once the store holds that batch. */
     Map<Integer, GateState> prepareStates() {
+        if (dueViewIds.isEmpty()) {
+            return Map.of();
+        }
         Map<Integer, GateState> states = new TreeMap<>();
         for (int viewId : dueViewIds) {
             ViewFeeds view = registry.findView(viewId);

@@ -192,12 +192,12 @@ final class ViewWriter {
         return sourceDelayNanos + runtime.getNowNanos() - writeStartNanos;
     }
 
+    private boolean hasNextBatch() {
+        return !writes.isEmpty() || !changedFeeds.isEmpty() || gatePublisher.hasDueStates() || !callbacks.isEmpty();
+    }
+
     private void startWrite() {
-        if (isWriting
-                || (writes.isEmpty()
-                        && changedFeeds.isEmpty()
-                        && !gatePublisher.hasDueStates()
-                        && callbacks.isEmpty())) {
+        if (isWriting || !hasNextBatch()) {
             return;
         }
         WriteSet batch = writes;
@@ -208,7 +208,9 @@ final class ViewWriter {
         callbacks = new ArrayList<>();
         changedFeeds.forEach(feed -> feed.writeRecord(rangeSetCodec, recordBuffer, batch));
         changedFeeds.clear();
-        batchCallbacks.addAll(0, writeGenerations(batch));
+        if (!changedGenerationFeeds.isEmpty()) {
+            batchCallbacks.addAll(0, writeGenerations(batch));
+        }
         Map<Integer, GateState> gateStates = gatePublisher.prepareStates();
         isWriting = true;
         writeStartNanos = runtime.getNowNanos();
@@ -255,6 +257,8 @@ final class ViewWriter {
             writeObservers = new ArrayList<>();
             observers.forEach(Runnable::run);
         }
-        dispatcher.requestRun();
+        if (hasNextBatch()) {
+            dispatcher.requestRun();
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.rangeview.table.apply.ViewDelta;
 import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.row.RowMutation;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -30,11 +31,17 @@ final class FrameRowsTest {
         ViewDeltas deltas = TestDeltas.encodeDeltas(mutations.stream()
                 .map(mutation -> new ViewDelta(1, 2, 3, mutation))
                 .toList());
-        FrameRows sentRows = new FrameRows();
+        FrameBuilder builder = new FrameBuilder();
         for (ViewDeltas.Cursor cursor = deltas.openCursor(); cursor.advanceDelta(); ) {
-            sentRows.addDelta(cursor);
+            builder.addDelta(cursor);
         }
-        sentRows.trimCapacity();
+        FrameRows sentRows = builder.buildRows();
+        List<Long> logIndexes = builder.buildLogIndexes();
+        builder.clearRows();
+        ViewDeltas.Cursor laterDelta = TestDeltas.encodeDeltas(List.of(new ViewDelta(7, 2, 3, createMutation(false))))
+                .openCursor();
+        laterDelta.advanceDelta();
+        builder.addDelta(laterDelta);
         byte[] expectedBytes =
                 new ByteWriter().writeList(mutations, RowMutation::writeToFeed).toByteArray();
         byte[] socketBuffer = expectedBytes.clone();
@@ -45,6 +52,8 @@ final class FrameRowsTest {
         mutations.forEach(mutation -> mutation.addTo(expectedWrites));
 
         assertThat(reader.hasRemaining()).isFalse();
+        assertThat(logIndexes).isEqualTo(Collections.nCopies(rowCount, 1L));
+        assertThat(builder.buildRows().getRowCount()).isEqualTo(1);
         for (FrameRows rows : List.of(sentRows, receivedRows)) {
             ByteWriter writer = new ByteWriter();
             rows.writeRows(writer);
@@ -56,6 +65,15 @@ final class FrameRowsTest {
                             .mapToLong(RowMutation::getByteCount)
                             .sum());
             assertThat(describeWrites(writes)).isEqualTo(describeWrites(expectedWrites));
+            assertThat(writes.getByteCount()).isEqualTo(expectedWrites.getByteCount());
+            WriteSet copiedWrites = new WriteSet();
+            copiedWrites.addAll(writes);
+            writes.clearOperations();
+            assertThat(describeWrites(copiedWrites)).isEqualTo(describeWrites(expectedWrites));
+            rows.visitRows(row -> row.addTo(writes));
+            assertThat(describeWrites(writes))
+                    .as("writes after a write set has released the rows")
+                    .isEqualTo(describeWrites(expectedWrites));
         }
     }
 
