@@ -92,7 +92,7 @@ public final class ShardCoordinator {
 
     private long transitNanos;
 
-    private boolean isTickScheduled;
+    private boolean isTickScheduled; private volatile boolean isOverloaded;
 
     public ShardCoordinator(
             CoordinatorEnvironment environment,
@@ -176,12 +176,13 @@ public final class ShardCoordinator {
 
     /** Call this after each load report. See {@link ConcurrencyLimiter#checkOverload}. */
     public boolean checkWriteOverload(BooleanSupplier saturationTest) {
-        return writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest);
-    }
+        isOverloaded = writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest); return isOverloaded; }
 
     /** Any thread may call this. */
     ReadBacklog getReadBacklog() {
-        return readLimiter.getPermitCount() > BACKLOG_READ_COUNT ? readThrottle.getBacklog() : ReadBacklog.NONE;
+        if (readLimiter.getPermitCount() <= BACKLOG_READ_COUNT) { return ReadBacklog.NONE; }
+// The throttle learns of a read only in a later task, by when the connections have started all their waiting reads.
+return isOverloaded ? ReadBacklog.OVERLOAD : readThrottle.getBacklog();
     }
 
     CoordinatorEnvironment getEnvironment() {

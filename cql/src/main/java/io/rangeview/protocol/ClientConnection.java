@@ -335,14 +335,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                     .decode(
                             header,
                             compression != null
-                                    ? compression.decompressWithoutLength(body, header.bodyLength())
-                                    : body);
-        } catch (DecodingException exception) {
+                                    ? compression.decompressWithoutLength(body, header.bodyLength()) : body, session::admitExecution); } catch (DecodingException exception) {
             usage.removeRequest(header.bodyLength());
             refuseMalformedFrame(header, exception);
             return;
         }
-        session.handleRequest(header, request);
+        if (request != null) { session.handleRequest(header, request); }
     }
 
     private void refuseMalformedFrame(FrameHeader header, DecodingException exception) {

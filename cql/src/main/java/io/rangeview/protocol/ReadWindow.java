@@ -28,7 +28,11 @@ final class ReadWindow {
 
     private static final long EXPIRY_INTERVAL_NANOS = ServiceLimits.READ_LATENCY_NANOS;
 
-    private final Channel channel;
+    /** More would only wait for their refusal, and be copied by the collector meanwhile. */ private static final int MAX_WAITING_READS_IN_OVERLOAD = 32;
+
+static final String EXCESS_CAUSE = "the node has more reads than their share of its time allows";
+
+private final Channel channel;
     private final Supplier<ReadBacklog> backlogSupplier;
     private final InFlightUsage usage;
     private final IntHashSet runningStreamIds = new IntHashSet();
@@ -62,7 +66,9 @@ final class ReadWindow {
         }
     }
 
-    /** Records the response to any statement. */
+    /** Returns whether a further read should be refused at once, with {@link #EXCESS_CAUSE}. */ boolean refusesReads() { return waitingReads.size() >= MAX_WAITING_READS_IN_OVERLOAD && backlogSupplier.get() == ReadBacklog.OVERLOAD; }
+
+/** Records the response to any statement. */
     void recordResponse(int streamId, int resultBytes) {
         if (runningStreamIds.remove(streamId) || resultBytes > 0) {
             expectedResultBytes += (resultBytes - expectedResultBytes) / ESTIMATE_WEIGHT;
@@ -103,7 +109,7 @@ final class ReadWindow {
                 backlog == ReadBacklog.BUSY ? ServiceLimits.VIEW_LAG_NANOS : ServiceLimits.MAX_QUEUE_DELAY_NANOS;
         while (!waitingReads.isEmpty()
                 && waitClockNanos - waitingReads.getFirst().arrivalNanos() > maxWaitNanos) {
-            waitingReads.removeFirst().refuser().accept("the node has more reads than their share of its time allows");
+            waitingReads.removeFirst().refuser().accept(EXCESS_CAUSE);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.protocol;
 
+import java.util.function.BiPredicate;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
@@ -41,11 +42,11 @@ final class RequestDecoder {
     }
 
     /**
-     * Returns the request in {@code body}. Of a custom payload, only an {@link OrderPayload} counts.
+     * Returns the request in {@code body}, or null for an {@code EXECUTE} whose prepared id {@code admitsExecution} refuses. Of a custom payload, only an {@link OrderPayload} counts.
      *
      * @throws DecodingException if the frame is malformed
      */
-    Message decode(FrameHeader header, ByteBuf body) {
+    @Nullable Message decode(FrameHeader header, ByteBuf body, BiPredicate<FrameHeader, byte[]> admitsExecution) {
         Message.Codec codec = (header.version() == Version.V4 ? version4Codecs : version5Codecs)[header.opcode()];
         boolean isStatement = header.opcode() == Opcode.EXECUTE || header.opcode() == Opcode.QUERY;
         if (codec == null && !isStatement) {
@@ -62,7 +63,7 @@ final class RequestDecoder {
                     ? null
                     : OrderPayload.decodePayload(primitives.readBytesMap(body));
             if (codec == null) {
-                return new StatementRequest(header, body, primitives, payload);
+                byte[] preparedId = header.opcode() == Opcode.EXECUTE ? primitives.readShortBytes(body) : null; return preparedId == null || admitsExecution.test(header, preparedId) ? new StatementRequest(header, preparedId, body, primitives, payload) : null;
             }
             Message request = codec.decode(body, primitives);
             return payload != null && request instanceof Batch batch ? new DeclaredBatch(batch, payload) : request;

@@ -140,9 +140,6 @@ final class ResponseEncoder {
 
     private ByteBuf writeHeader(int opcode, int streamId, int flags, int bodyLength, ByteBuf buffer) {
         return buffer.writeByte(FrameHeader.RESPONSE_BIT | version)
-                .writeByte(flags)
-                .writeShort(streamId)
-                .writeByte(opcode)
-                .writeInt(bodyLength);
+                .writeInt(flags << 24 | (streamId & 0xFFFF) << 8 | opcode).writeInt(bodyLength);
     }
 }

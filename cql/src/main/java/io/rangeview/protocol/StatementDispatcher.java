@@ -66,7 +66,9 @@ final class StatementDispatcher {
         }
     }
 
-    /** Returns true only if {@code request} certainly changes nothing. */
+    boolean isPreparedRead(byte[] preparedId) { return processor.isPreparedRead(preparedId); }
+
+/** Returns true only if {@code request} certainly changes nothing. */
     boolean isReadOnly(Message request) {
         if (request instanceof StatementRequest statement) {
             return statement.text == null

@@ -43,12 +43,11 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
     final boolean hasNowInSeconds;
     private final @Nullable OrderPayload orderPayload;
 
-    /** Reads the request, or throws {@link DecodingException}. */
-    StatementRequest(FrameHeader header, ByteBuf body, ByteBufCodec primitives, @Nullable OrderPayload orderPayload) {
+    /** Reads the request after its {@code preparedId}, which is null for QUERY, or throws {@link DecodingException}. */ StatementRequest(FrameHeader header, byte @Nullable [] preparedId, ByteBuf body, ByteBufCodec primitives, @Nullable OrderPayload orderPayload) {
         super(false, header.opcode());
         this.orderPayload = orderPayload;
         text = opcode == Opcode.QUERY ? primitives.readLongString(body) : null;
-        preparedId = opcode == Opcode.QUERY ? NO_PREPARED_ID : primitives.readShortBytes(body);
+        this.preparedId = preparedId == null ? NO_PREPARED_ID : preparedId;
         boolean isVersion5 = header.version() == Version.V5;
         if (isVersion5 && opcode == Opcode.EXECUTE) {
             ByteBufCodec.skipBytes(body, primitives.readUnsignedShort(body));

@@ -54,7 +54,7 @@ final class FakeDatabase {
     /** The accounts of the server that has started last. */
     volatile MemoryAccounts latestMemoryAccounts;
 
-    volatile boolean defersConnections;
+    volatile boolean defersConnections; volatile boolean isAtWriteLimit;
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -104,8 +104,9 @@ final class FakeDatabase {
             this.nodeId = nodeId;
         }
 
-        @Override
-        public boolean defersConnections() {
+        @Override public boolean refuseIfOverloaded(boolean isKnownWrite) { return isKnownWrite && isAtWriteLimit; }
+
+@Override public boolean defersConnections() {
             deferralCheckCount.incrementAndGet();
             return defersConnections;
         }
