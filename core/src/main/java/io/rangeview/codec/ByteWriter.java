@@ -136,24 +136,6 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Writes {@code byteCount} as an int, and then the bytes. It may overwrite the spare capacity after them. */
-    public void writeIntPrefixed(byte[] bytes, int offset, int byteCount) {
-        byte[] target = array;
-        int targetOffset = length + Integer.BYTES;
-        // Two words cost less than the call of a copy routine, and most values fit them.
-        if (byteCount <= 2 * Long.BYTES
-                && bytes.length - offset >= 2 * Long.BYTES
-                && target.length - targetOffset >= 2 * Long.BYTES) {
-            INT_VIEW.set(target, length, byteCount);
-            LITTLE_ENDIAN_LONG_VIEW.set(target, targetOffset, (long) LITTLE_ENDIAN_LONG_VIEW.get(bytes, offset));
-            LITTLE_ENDIAN_LONG_VIEW.set(
-                    target, targetOffset + Long.BYTES, (long) LITTLE_ENDIAN_LONG_VIEW.get(bytes, offset + Long.BYTES));
-            length = targetOffset + byteCount;
-        } else {
-            writeInt(byteCount).writeRaw(bytes, offset, byteCount);
-        }
-    }
-
     public ByteWriter writeBytes(byte[] bytes) {
         return writeVarLong(bytes.length).writeRaw(bytes);
     }
@@ -193,7 +175,7 @@ public final class ByteWriter {
         return length;
     }
 
-    /** Discards the bytes from {@code newLength} on. */
+    /** Discards the bytes from {@code newLength} on, or includes those up to it that the caller has stored in {@link #getArray}. */
     public void truncate(int newLength) {
         length = newLength;
     }

@@ -92,7 +92,8 @@ public final class ShardCoordinator {
 
     private long transitNanos;
 
-    private boolean isTickScheduled; private volatile boolean isOverloaded;
+    private boolean isTickScheduled;
+    private volatile boolean isOverloaded;
 
     public ShardCoordinator(
             CoordinatorEnvironment environment,
@@ -116,7 +117,8 @@ public final class ShardCoordinator {
                 replyReservations,
                 this::handleReply,
                 this::handleOversize);
-        this.sequencer = new WriteSequencer(runtime.incarnation());
+        this.sequencer = new WriteSequencer(
+                runtime.incarnation(), environment.metadata().get().getLayout().rangeCount());
         this.calls = new PendingCalls(environment, replyReservations);
         this.heldWrites = new HeldWrites(environment, calls, dispatchWindow, this::startAttempt);
         this.readLimiter = ConcurrencyLimiter.createForReads(runtime.shardCount(), runtime.getNowNanos());
@@ -176,13 +178,18 @@ public final class ShardCoordinator {
 
     /** Call this after each load report. See {@link ConcurrencyLimiter#checkOverload}. */
     public boolean checkWriteOverload(BooleanSupplier saturationTest) {
-        isOverloaded = writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest); return isOverloaded; }
+        isOverloaded = writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest);
+        return isOverloaded;
+    }
 
     /** Any thread may call this. */
     ReadBacklog getReadBacklog() {
-        if (readLimiter.getPermitCount() <= BACKLOG_READ_COUNT) { return ReadBacklog.NONE; }
-// The throttle learns of a read only in a later task, by when the connections have started all their waiting reads.
-return isOverloaded ? ReadBacklog.OVERLOAD : readThrottle.getBacklog();
+        if (readLimiter.getPermitCount() <= BACKLOG_READ_COUNT) {
+            return ReadBacklog.NONE;
+        }
+        // The throttle learns of a read only in a later task, by when the connections have started all their waiting
+        // reads.
+        return isOverloaded ? ReadBacklog.OVERLOAD : readThrottle.getBacklog();
     }
 
     CoordinatorEnvironment getEnvironment() {

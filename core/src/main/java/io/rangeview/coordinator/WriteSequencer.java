@@ -4,35 +4,38 @@ import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
 import io.rangeview.table.changelog.WriteId;
-import java.util.ArrayDeque;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers one shard's writes per range, and knows the lowest that is unfinished, for the replicas' duplicate check. */
 final class WriteSequencer {
     private final long sessionId;
-    private final Int2ObjectHashMap<RangeWrites> writesByRange = new Int2ObjectHashMap<>();
+    private final int rangeCount;
+
+    /** For each range, the next number, and then the lowest unfinished one. */
+    private final long[] sequences;
+
+    /** The {@link #computeKey}s of the writes that have finished before an earlier one of their range. */
+    private final LongHashSet earlyFinishedKeys = new LongHashSet();
+
     private long messageCount;
-
-    private static final class RangeWrites {
-        /** From the lowest unfinished write on. */
-        final ArrayDeque<WriteOperation> operations = new ArrayDeque<>(4);
-
-        long nextSequence;
-    }
 
     private final class WriteOperation implements Call.Operation {
         private static final int OVERHEAD_BYTES = 1024;
 
-        private final RangeWrites rangeWrites;
+        private final int range;
         private final long sequence;
         private final WriteRequest<?> request;
+        private final int weightBytes;
+        private final boolean isRefusable;
         private boolean isFinished;
 
-        WriteOperation(RangeWrites rangeWrites, WriteRequest<?> request) {
-            this.rangeWrites = rangeWrites;
-            this.sequence = rangeWrites.nextSequence++;
+        WriteOperation(int range, WriteRequest<?> request) {
+            this.range = range;
+            this.sequence = sequences[2 * range]++;
             this.request = request;
+            this.weightBytes = request.write().payload().length + OVERHEAD_BYTES;
+            this.isRefusable = request.write().kind().isRefusable();
         }
 
         @Override
@@ -42,12 +45,12 @@ final class WriteSequencer {
 
         @Override
         public boolean isRefusable() {
-            return request.write().kind().isRefusable();
+            return isRefusable;
         }
 
         @Override
         public int getWeightBytes() {
-            return request.write().payload().length + OVERHEAD_BYTES;
+            return weightBytes;
         }
 
         @Override
@@ -59,8 +62,7 @@ final class WriteSequencer {
         public RangeRequest createRequest(boolean isRecentProofRequired) {
             WriteId id = request.partId() != null
                     ? request.partId()
-                    : new WriteId(
-                            sessionId, sequence, rangeWrites.operations.getFirst().sequence, request.resendHash());
+                    : new WriteId(sessionId, sequence, sequences[2 * range + 1], request.resendHash());
             return new RangeRequest.Write(id, ++messageCount, request.write());
         }
 
@@ -77,21 +79,36 @@ final class WriteSequencer {
         }
 
         private void markFinished() {
-            isFinished = true;
-            while (!rangeWrites.operations.isEmpty() && rangeWrites.operations.getFirst().isFinished) {
-                rangeWrites.operations.removeFirst();
+            if (!isFinished) {
+                isFinished = true;
+                finishWrite(range, sequence);
             }
         }
     }
 
-    WriteSequencer(long sessionId) {
+    WriteSequencer(long sessionId, int rangeCount) {
         this.sessionId = sessionId;
+        this.rangeCount = rangeCount;
+        this.sequences = new long[2 * rangeCount];
     }
 
     Call.Operation createOperation(int range, WriteRequest<?> request) {
-        RangeWrites rangeWrites = writesByRange.computeIfAbsent(range, _ -> new RangeWrites());
-        WriteOperation operation = new WriteOperation(rangeWrites, request);
-        rangeWrites.operations.addLast(operation);
-        return operation;
+        return new WriteOperation(range, request);
+    }
+
+    private void finishWrite(int range, long sequence) {
+        if (sequence != sequences[2 * range + 1]) {
+            earlyFinishedKeys.add(computeKey(range, sequence));
+            return;
+        }
+        long lowestSequence = sequence + 1;
+        while (!earlyFinishedKeys.isEmpty() && earlyFinishedKeys.remove(computeKey(range, lowestSequence))) {
+            lowestSequence++;
+        }
+        sequences[2 * range + 1] = lowestSequence;
+    }
+
+    private long computeKey(int range, long sequence) {
+        return sequence * rangeCount + range;
     }
 }

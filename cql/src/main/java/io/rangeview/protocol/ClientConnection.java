@@ -334,13 +334,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             request = server.decoder()
                     .decode(
                             header,
-                            compression != null
-                                    ? compression.decompressWithoutLength(body, header.bodyLength()) : body, session::admitExecution); } catch (DecodingException exception) {
+                            compression != null ? compression.decompressWithoutLength(body, header.bodyLength()) : body,
+                            session::admitExecution);
+        } catch (DecodingException exception) {
             usage.removeRequest(header.bodyLength());
             refuseMalformedFrame(header, exception);
             return;
         }
-        if (request != null) { session.handleRequest(header, request); }
+        if (request != null) {
+            session.handleRequest(header, request);
+        }
     }
 
     private void refuseMalformedFrame(FrameHeader header, DecodingException exception) {

@@ -56,9 +56,11 @@ final class ClientSession {
     private static final List<String> EVENT_TYPES =
             List.of(EventType.SCHEMA_CHANGE, EventType.STATUS_CHANGE, EventType.TOPOLOGY_CHANGE);
 
-    private static final Message READ_REFUSAL = ErrorResponses.createOverloaded(ReadWindow.EXCESS_CAUSE); private static final Message WRITE_REFUSAL = ErrorResponses.createOverloaded("the node has reached its limit of unfinished writes");
+    private static final Message READ_REFUSAL = ErrorResponses.createOverloaded(ReadWindow.EXCESS_CAUSE);
+    private static final Message WRITE_REFUSAL =
+            ErrorResponses.createOverloaded("the node has reached its limit of unfinished writes");
 
-private enum State {
+    private enum State {
         NEW("STARTUP"),
         AWAITING_LOGIN("AUTH_RESPONSE"),
         CHECKING_LOGIN("no request during the login"),
@@ -234,26 +236,39 @@ private enum State {
         }
         Pacing pacing = Pacing.classifyWrite(request, driver, hasLowPriority);
         boolean usesRoleLease = client.roleName() != null && !client.isSuperuser();
-            advisor.recordWrite(request);
-            requests.startWrite(
-                    request,
-                    client,
-                    arrivalClient -> pauseGuard.submitWrite(
-                            RequestTracker.getTimestampMicros(request),
-                            () -> usesRoleLease || server.statements().mayEvaluateTime(request),
-                            pauseMicros -> dispatchStatement(
-                                    header, request, pacing, policy, arrivalClient, arrivalNanos, pauseMicros))); }
+        advisor.recordWrite(request);
+        requests.startWrite(
+                request,
+                client,
+                arrivalClient -> pauseGuard.submitWrite(
+                        RequestTracker.getTimestampMicros(request),
+                        () -> usesRoleLease || server.statements().mayEvaluateTime(request),
+                        pauseMicros -> dispatchStatement(
+                                header, request, pacing, policy, arrivalClient, arrivalNanos, pauseMicros)));
+    }
 
-/** Returns true, or refuses an {@code EXECUTE} for load and removes it from the connection's usage. Its values are not decoded yet. */
-boolean admitExecution(FrameHeader header, byte[] preparedId) {
-if (!isReady()) { return true; }
-Message refusal;
-if (server.statements().isPreparedRead(preparedId)) { refusal = readWindow.refusesReads() ? READ_REFUSAL : null; }
-else { boolean waitsInPacer = Pacing.classifyByDriver(driver, false) != Pacing.ORDERED || hasLowPriority();
-refusal = !waitsInPacer && server.database().refuseIfOverloaded(true) ? WRITE_REFUSAL : null; }
-if (refusal == null) { return true; }
-if (!hasLowPriority()) { server.activity().recordNormalRequest(); }
-refuseFrame(header, refusal); usage.removeRequest(header.bodyLength()); return false; }
+    /** Returns true, or refuses an {@code EXECUTE} for load and removes it from the connection's usage. Its values are not decoded yet. */
+    boolean admitExecution(FrameHeader header, byte[] preparedId) {
+        if (!isReady()) {
+            return true;
+        }
+        Message refusal;
+        if (server.statements().isPreparedRead(preparedId)) {
+            refusal = readWindow.refusesReads() ? READ_REFUSAL : null;
+        } else {
+            boolean waitsInPacer = Pacing.classifyByDriver(driver, false) != Pacing.ORDERED || hasLowPriority();
+            refusal = !waitsInPacer && server.database().refuseIfOverloaded(true) ? WRITE_REFUSAL : null;
+        }
+        if (refusal == null) {
+            return true;
+        }
+        if (!hasLowPriority()) {
+            server.activity().recordNormalRequest();
+        }
+        refuseFrame(header, refusal);
+        usage.removeRequest(header.bodyLength());
+        return false;
+    }
 
     private boolean hasLowPriority() {
         String roleName = client.roleName();

@@ -54,9 +54,13 @@ enum Pacing {
         if (hasLowPriority) {
             return LOW_PRIORITY;
         }
-        return classifyByDriver(driver, request instanceof Batch batch && batch.type != ProtocolConstants.BatchType.LOGGED); }
+        return classifyByDriver(
+                driver, request instanceof Batch batch && batch.type != ProtocolConstants.BatchType.LOGGED);
+    }
 
-/** Classifies a write of normal priority. */ static Pacing classifyByDriver(Driver driver, boolean isUnloggedBatch) { return switch (driver) {
+    /** Classifies a write of normal priority. */
+    static Pacing classifyByDriver(Driver driver, boolean isUnloggedBatch) {
+        return switch (driver) {
             case PYTHON -> isUnloggedBatch ? LONG_WAIT : MEDIUM_WAIT;
             case NODE -> MEDIUM_WAIT;
             case JAVA, GOCQL, OTHER -> isUnloggedBatch ? SHORT_WAIT : ORDERED;

@@ -28,11 +28,12 @@ final class ReadWindow {
 
     private static final long EXPIRY_INTERVAL_NANOS = ServiceLimits.READ_LATENCY_NANOS;
 
-    /** More would only wait for their refusal, and be copied by the collector meanwhile. */ private static final int MAX_WAITING_READS_IN_OVERLOAD = 32;
+    /** More would only wait for their refusal, and be copied by the collector meanwhile. */
+    private static final int MAX_WAITING_READS_IN_OVERLOAD = 32;
 
-static final String EXCESS_CAUSE = "the node has more reads than their share of its time allows";
+    static final String EXCESS_CAUSE = "the node has more reads than their share of its time allows";
 
-private final Channel channel;
+    private final Channel channel;
     private final Supplier<ReadBacklog> backlogSupplier;
     private final InFlightUsage usage;
     private final IntHashSet runningStreamIds = new IntHashSet();
@@ -66,9 +67,12 @@ private final Channel channel;
         }
     }
 
-    /** Returns whether a further read should be refused at once, with {@link #EXCESS_CAUSE}. */ boolean refusesReads() { return waitingReads.size() >= MAX_WAITING_READS_IN_OVERLOAD && backlogSupplier.get() == ReadBacklog.OVERLOAD; }
+    /** Returns whether a further read should be refused at once, with {@link #EXCESS_CAUSE}. */
+    boolean refusesReads() {
+        return waitingReads.size() >= MAX_WAITING_READS_IN_OVERLOAD && backlogSupplier.get() == ReadBacklog.OVERLOAD;
+    }
 
-/** Records the response to any statement. */
+    /** Records the response to any statement. */
     void recordResponse(int streamId, int resultBytes) {
         if (runningStreamIds.remove(streamId) || resultBytes > 0) {
             expectedResultBytes += (resultBytes - expectedResultBytes) / ESTIMATE_WEIGHT;

@@ -1,6 +1,5 @@
 package io.rangeview.protocol;
 
-import java.util.function.BiPredicate;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
@@ -16,6 +15,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.protocol.codec.FrameHeader;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the bodies of request frames. Thread-safe. */
@@ -46,7 +46,8 @@ final class RequestDecoder {
      *
      * @throws DecodingException if the frame is malformed
      */
-    @Nullable Message decode(FrameHeader header, ByteBuf body, BiPredicate<FrameHeader, byte[]> admitsExecution) {
+    @Nullable
+    Message decode(FrameHeader header, ByteBuf body, BiPredicate<FrameHeader, byte[]> admitsExecution) {
         Message.Codec codec = (header.version() == Version.V4 ? version4Codecs : version5Codecs)[header.opcode()];
         boolean isStatement = header.opcode() == Opcode.EXECUTE || header.opcode() == Opcode.QUERY;
         if (codec == null && !isStatement) {
@@ -63,7 +64,10 @@ final class RequestDecoder {
                     ? null
                     : OrderPayload.decodePayload(primitives.readBytesMap(body));
             if (codec == null) {
-                byte[] preparedId = header.opcode() == Opcode.EXECUTE ? primitives.readShortBytes(body) : null; return preparedId == null || admitsExecution.test(header, preparedId) ? new StatementRequest(header, preparedId, body, primitives, payload) : null;
+                byte[] preparedId = header.opcode() == Opcode.EXECUTE ? primitives.readShortBytes(body) : null;
+                return preparedId == null || admitsExecution.test(header, preparedId)
+                        ? new StatementRequest(header, preparedId, body, primitives, payload)
+                        : null;
             }
             Message request = codec.decode(body, primitives);
             return payload != null && request instanceof Batch batch ? new DeclaredBatch(batch, payload) : request;

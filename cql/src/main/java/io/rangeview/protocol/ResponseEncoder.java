@@ -140,6 +140,7 @@ final class ResponseEncoder {
 
     private ByteBuf writeHeader(int opcode, int streamId, int flags, int bodyLength, ByteBuf buffer) {
         return buffer.writeByte(FrameHeader.RESPONSE_BIT | version)
-                .writeInt(flags << 24 | (streamId & 0xFFFF) << 8 | opcode).writeInt(bodyLength);
+                .writeInt(flags << 24 | (streamId & 0xFFFF) << 8 | opcode)
+                .writeInt(bodyLength);
     }
 }

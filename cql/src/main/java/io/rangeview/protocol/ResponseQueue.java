@@ -2,7 +2,6 @@ package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.SegmentCodec;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;
@@ -151,7 +150,7 @@ final class ResponseQueue {
         isFlushQueued = false;
         sealOpenBuffer();
         while (!backlog.isEmpty() && channel.isWritable()) {
-            submitSlice();
+            submitNextSlice();
             if (backlog.isEmpty() || !channel.isWritable()) {
                 channel.flush();
             }
@@ -164,21 +163,23 @@ final class ResponseQueue {
         closeIfRequestedAndSent();
     }
 
-    private void submitSlice() {
-        SegmentWriter writer = handshakeBytes == 0 && backlog.element().isReadable() ? segmentWriter : null;
-        if (writer != null && writer.needsMoreBytes(backlog.element())) {
-            joinFirstFrame(writer);
-        }
+    private void submitNextSlice() {
         ByteBuf head = backlog.element();
-        int startIndex = head.readerIndex();
-        ByteBuf slice = writer != null
-                ? writer.encodeNextSegment(head)
-                : head.readRetainedSlice(Math.min(head.readableBytes(), MAX_SLICE_BYTES));
-        int byteCount = head.readerIndex() - startIndex;
+        if (segmentWriter != null && handshakeBytes == 0 && head.isReadable()) {
+            SegmentWriter.EncodedSegment segment = segmentWriter.encodeNextSegment(backlog);
+            submitSlice(segment.bytes(), segment.payloadLength());
+            return;
+        }
+        int byteCount = Math.min(head.readableBytes(), MAX_SLICE_BYTES);
+        ByteBuf slice = head.readRetainedSlice(byteCount);
         handshakeBytes = Math.max(handshakeBytes - byteCount, 0);
         if (!head.isReadable()) {
             backlog.remove().release();
         }
+        submitSlice(slice, byteCount);
+    }
+
+    private void submitSlice(ByteBuf slice, int byteCount) {
         submittedSliceCount++;
         channel.write(slice).addListener(result -> {
             usage.addResponseBytes(-byteCount);
@@ -190,15 +191,6 @@ final class ResponseQueue {
                 channel.close();
             }
         });
-    }
-
-    /** Replaces the buffers of the backlog's first frame with one, without a copy. */
-    private void joinFirstFrame(SegmentWriter writer) {
-        CompositeByteBuf frames = Unpooled.compositeBuffer(Integer.MAX_VALUE);
-        do {
-            frames.addComponent(true, backlog.remove());
-        } while (writer.needsMoreBytes(frames));
-        backlog.addFirst(frames);
     }
 
     private void closeIfRequestedAndSent() {

@@ -66,9 +66,11 @@ final class StatementDispatcher {
         }
     }
 
-    boolean isPreparedRead(byte[] preparedId) { return processor.isPreparedRead(preparedId); }
+    boolean isPreparedRead(byte[] preparedId) {
+        return processor.isPreparedRead(preparedId);
+    }
 
-/** Returns true only if {@code request} certainly changes nothing. */
+    /** Returns true only if {@code request} certainly changes nothing. */
     boolean isReadOnly(Message request) {
         if (request instanceof StatementRequest statement) {
             return statement.text == null

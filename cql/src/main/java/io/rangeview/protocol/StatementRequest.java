@@ -43,7 +43,13 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
     final boolean hasNowInSeconds;
     private final @Nullable OrderPayload orderPayload;
 
-    /** Reads the request after its {@code preparedId}, which is null for QUERY, or throws {@link DecodingException}. */ StatementRequest(FrameHeader header, byte @Nullable [] preparedId, ByteBuf body, ByteBufCodec primitives, @Nullable OrderPayload orderPayload) {
+    /** Reads the request after its {@code preparedId}, which is null for QUERY, or throws {@link DecodingException}. */
+    StatementRequest(
+            FrameHeader header,
+            byte @Nullable [] preparedId,
+            ByteBuf body,
+            ByteBufCodec primitives,
+            @Nullable OrderPayload orderPayload) {
         super(false, header.opcode());
         this.orderPayload = orderPayload;
         text = opcode == Opcode.QUERY ? primitives.readLongString(body) : null;

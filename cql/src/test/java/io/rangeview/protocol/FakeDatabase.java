@@ -54,7 +54,8 @@ final class FakeDatabase {
     /** The accounts of the server that has started last. */
     volatile MemoryAccounts latestMemoryAccounts;
 
-    volatile boolean defersConnections; volatile boolean isAtWriteLimit;
+    volatile boolean defersConnections;
+    volatile boolean isAtWriteLimit;
     volatile boolean isMetadataGroupDown;
     /** A schema that is committed, but that the nodes see only after they refresh. */
     volatile Schema unseenSchema;
@@ -104,9 +105,13 @@ final class FakeDatabase {
             this.nodeId = nodeId;
         }
 
-        @Override public boolean refuseIfOverloaded(boolean isKnownWrite) { return isKnownWrite && isAtWriteLimit; }
+        @Override
+        public boolean refuseIfOverloaded(boolean isKnownWrite) {
+            return isKnownWrite && isAtWriteLimit;
+        }
 
-@Override public boolean defersConnections() {
+        @Override
+        public boolean defersConnections() {
             deferralCheckCount.incrementAndGet();
             return defersConnections;
         }

@@ -1,28 +1,28 @@
 package io.rangeview.protocol;
 
-import java.nio.ByteBuffer;
 import static io.rangeview.protocol.RawClient.assertError;
 import static io.rangeview.protocol.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.datastax.oss.protocol.internal.response.result.Prepared;
-import com.datastax.oss.protocol.internal.request.query.QueryOptions;
-import com.datastax.oss.protocol.internal.request.Execute;
-import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.Supported;
 import com.datastax.oss.protocol.internal.response.error.Unavailable;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadResult;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,19 +73,27 @@ class LimitsTest {
         assertThat(client.exchangeMessage(Options.INSTANCE)).isInstanceOf(Supported.class);
     }
 
-    @Test void refusesAWriteAtTheCoordinatorsLimitBeforeItDecodesTheValues() throws IOException {
-startServer(LONG_TIMEOUT, LONG_TIMEOUT); RawClient client = connectClient();
-byte[] writeId = ((Prepared) client.exchangeMessage(new Prepare(INSERT.query))).preparedQueryId;
-byte[] readId = ((Prepared) client.exchangeMessage(new Prepare(SELECT.query))).preparedQueryId;
-cluster.database.isAtWriteLimit = true;
+    @Test
+    void refusesAWriteAtTheCoordinatorsLimitBeforeItDecodesTheValues() throws IOException {
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT);
+        RawClient client = connectClient();
+        byte[] writeId = ((Prepared) client.exchangeMessage(new Prepare(INSERT.query))).preparedQueryId;
+        byte[] readId = ((Prepared) client.exchangeMessage(new Prepare(SELECT.query))).preparedQueryId;
+        cluster.database.isAtWriteLimit = true;
 
-client.sendBytes(RawClient.encodeHeader(4, 1, Opcode.EXECUTE, Short.BYTES + writeId.length));
-client.sendBytes(ByteBuffer.allocate(Short.BYTES + writeId.length).putShort((short) writeId.length).put(writeId).array());
+        client.sendBytes(RawClient.encodeHeader(4, 1, Opcode.EXECUTE, Short.BYTES + writeId.length));
+        client.sendBytes(ByteBuffer.allocate(Short.BYTES + writeId.length)
+                .putShort((short) writeId.length)
+                .put(writeId)
+                .array());
 
-assertError(client.readFrame().message, ErrorCode.OVERLOADED, "limit of unfinished writes");
-assertThat(client.exchangeMessage(new Execute(readId, QueryOptions.DEFAULT))).isInstanceOf(Rows.class); }
+        assertError(client.readFrame().message, ErrorCode.OVERLOADED, "limit of unfinished writes");
+        assertThat(client.exchangeMessage(new Execute(readId, QueryOptions.DEFAULT)))
+                .isInstanceOf(Rows.class);
+    }
 
-@Test void closesAfterALargeFrameDuringTheHandshake() throws IOException {
+    @Test
+    void closesAfterALargeFrameDuringTheHandshake() throws IOException {
         startServer(LONG_TIMEOUT, LONG_TIMEOUT);
         RawClient client = connectWithoutStartup();
         client.sendBytes(RawClient.encodeHeader(4, 1, Opcode.STARTUP, MAX_FRAME_BYTES));

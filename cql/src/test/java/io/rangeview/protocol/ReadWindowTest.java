@@ -52,14 +52,20 @@ final class ReadWindowTest {
         assertThat(refusedIds).isNotEmpty().hasSize(100 - startedIds.size()).doesNotContainAnyElementsOf(startedIds);
     }
 
-    @Test void refusesReadsOnArrivalOnlyBehindManyOthersInOverload() {
-backlog = ReadBacklog.OVERLOAD; submitReads(32); assertThat(window.refusesReads()).isFalse();
+    @Test
+    void refusesReadsOnArrivalOnlyBehindManyOthersInOverload() {
+        backlog = ReadBacklog.OVERLOAD;
+        submitReads(32);
+        assertThat(window.refusesReads()).isFalse();
 
-submitReads(1); assertThat(window.refusesReads()).isTrue();
+        submitReads(1);
+        assertThat(window.refusesReads()).isTrue();
 
-backlog = ReadBacklog.BUSY; assertThat(window.refusesReads()).isFalse(); }
+        backlog = ReadBacklog.BUSY;
+        assertThat(window.refusesReads()).isFalse();
+    }
 
-private void submitReads(int readCount) {
+    private void submitReads(int readCount) {
         for (int index = 0; index < readCount; index++) {
             int streamId = index;
             window.submitRead(streamId, () -> false, () -> startedIds.add(streamId), _ -> refusedIds.add(streamId));

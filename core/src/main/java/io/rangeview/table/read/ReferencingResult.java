@@ -102,8 +102,10 @@ public final class ReferencingResult {
 
     /** Fails a read that continues with {@code unreadKeys} if one of {@code changes} has entered or left those. */
     public static void checkKeyChanges(List<ReadResult.KeyChange> changes, KeyRange unreadKeys) {
-        if (changes.stream().anyMatch(change -> change.crossesBoundaryOf(unreadKeys))) {
-            throw createKeyChangeFailure();
+        for (ReadResult.KeyChange change : changes) {
+            if (change.crossesBoundaryOf(unreadKeys)) {
+                throw createKeyChangeFailure();
+            }
         }
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * TTLs, static cells and live rows with expired values. It writes null for a base reference, and counts the referenced bytes.
  */
 public final class RowProjector {
-    private static final int NULL_LENGTH = -1;
+    static final int NULL_LENGTH = -1;
 
     private final StoreReader store;
     private final ReadRequest request;
@@ -93,16 +93,10 @@ public final class RowProjector {
             cells.locateCells(reader, CellSection.getCellCount(header));
         }
         byte[] record = reader.getArray();
-        for (int columnId : columnIds) {
-            int offset = cells.getPayloadOffset(columnId);
-            int cellHeader = cells.getCellHeader(columnId);
-            if (offset == CellLocator.ABSENT) {
-                output.writeInt(NULL_LENGTH);
-            } else if (CellSection.getKind(cellHeader) == Cell.Kind.INLINE) {
-                output.writeIntPrefixed(record, offset, CellSection.getPayloadLength(cellHeader));
-            } else {
-                appendLargeValue(iterator, record, columnId, output);
-            }
+        int index = cells.appendInlineValues(record, columnIds, 0, output);
+        while (index < columnIds.length) {
+            appendLargeValue(iterator, record, columnIds[index], output);
+            index = cells.appendInlineValues(record, columnIds, index + 1, output);
         }
         return true;
     }
