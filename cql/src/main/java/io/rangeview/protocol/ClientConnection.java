@@ -7,8 +7,9 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.response.Event;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.rangeview.codec.DecodingException;
@@ -29,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client's socket: admits frames within the {@link CqlLimits}, and closes it on a timeout. */
-final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameSplitter.Listener {
+final class ClientConnection extends ChannelDuplexHandler implements FrameSplitter.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_HANDSHAKE_FRAME_BYTES = 16 * 1024;
     private static final long IDLE_POLL_INTERVAL_MICROS = 500;
@@ -265,6 +266,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         if (getIncompleteInputNumber() != 0 && channel.isActive()) {
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
         }
+    }
+
+    /** The responses of this turn would otherwise be flushed after the close. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        queue.flushIfRequested();
+        var _ = context.close(promise);
     }
 
     @Override

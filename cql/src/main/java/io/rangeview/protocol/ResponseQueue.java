@@ -27,7 +27,7 @@ final class ResponseQueue {
     private final Channel channel;
     private final InFlightUsage usage;
     private final Runnable sendListener;
-    private final Runnable flushTask = this::flush;
+    private final Runnable flushTask = this::flushIfRequested;
     private final Deque<ByteBuf> backlog = new ArrayDeque<>();
     private @Nullable ByteBuf openBuffer;
     private @Nullable SegmentWriter segmentWriter;
@@ -146,7 +146,10 @@ final class ResponseQueue {
         }
     }
 
-    private void flush() {
+    void flushIfRequested() {
+        if (!isFlushQueued) {
+            return;
+        }
         isFlushQueued = false;
         sealOpenBuffer();
         while (!backlog.isEmpty() && channel.isWritable()) {
