@@ -16,6 +16,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.UserType;
+import io.rangeview.schema.ViewAggregate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -169,7 +170,9 @@ public record Undrop(Database database, CommandOrigin origin) {
                         requireNonNull(oldBase.findColumn(id)).name()))
                 .id();
         return view.withColumns(view.getColumns().stream()
-                        .map(column -> column.withId(idMapper.applyAsInt(column.id())))
+                        .map(column -> ViewAggregate.isAggregateColumn(column.id())
+                                ? column
+                                : column.withId(idMapper.applyAsInt(column.id())))
                         .toList())
                 .withView(requireNonNull(view.view()).withColumnIds(idMapper).withBaseTableId(newBase.id()));
     }

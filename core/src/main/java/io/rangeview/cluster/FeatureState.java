@@ -45,9 +45,17 @@ public record FeatureState(int activeVersion, int targetVersion, List<Long> mark
     /** Returns why the nodes must not store {@code schema} yet, or null if the active version has all that it uses. */
     public @Nullable String findRefusal(Schema schema) {
         if (activeVersion < FeatureVersions.COUNTERS && schema.tables().stream().anyMatch(Table::isCounterTable)) {
-            return "counters need feature version " + FeatureVersions.COUNTERS + ", and version " + activeVersion
-                    + " is active. Upgrade all nodes, and then run 'rangeview upgrade --finalize'";
+            return describeMissingVersion("counters", FeatureVersions.COUNTERS);
+        }
+        if (activeVersion < FeatureVersions.DATA_PATH
+                && schema.getViews().stream().anyMatch(Table::isAggregateView)) {
+            return describeMissingVersion("views with GROUP BY", FeatureVersions.DATA_PATH);
         }
         return null;
+    }
+
+    private String describeMissingVersion(String features, int version) {
+        return features + " need feature version " + version + ", and version " + activeVersion
+                + " is active. Upgrade all nodes, and then run 'rangeview upgrade --finalize'";
     }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,9 +106,9 @@ final class BaseScrub {
         SegmentDigests digests = new SegmentDigests(views, layout);
         readChunk(scan, digests, outcome -> {
             for (int tableId : driftedTableIds) {
-                scan.getState()
-                        .getSchema()
-                        .getViewsOf(tableId)
+                RangeSchema schema = scan.getState().getSchema();
+                Stream.concat(schema.getViewsOf(tableId).stream(), schema.getViewsDerivedFrom(tableId).stream())
+                        .distinct()
                         .forEach(view -> digests.removeView(view.getView().id()));
             }
             replicaDigests.finishTracking(tracker, outcome == Outcome.CLEAN ? digests : null);
@@ -121,7 +122,9 @@ final class BaseScrub {
         long nowMicros = runtime.clusterClock().getTimeMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
             if (row.isLive()) {
-                partitionSizes.addRow(key, key.length + row.getValueBytes());
+                if (!InternalTables.isInternal(RowKeys.getTableId(key))) {
+                    partitionSizes.addRow(key, key.length + row.getValueBytes());
+                }
                 addViewRows(scan.getState().getSchema(), key, row, loader, digests);
             } else if (expiredKeys.size() < Command.MAX_PURGED_KEYS && hasExpiredTombstone(key, record, nowMicros)) {
                 expiredKeys.add(key);
@@ -155,7 +158,7 @@ final class BaseScrub {
     }
 
     private void addViewRows(RangeSchema schema, byte[] key, BaseRow row, ValueLoader loader, SegmentDigests digests) {
-        for (ViewFunction view : schema.getViewsOf(RowKeys.getTableId(key))) {
+        for (ViewFunction view : schema.getViewsDerivedFrom(RowKeys.getTableId(key))) {
             for (ViewRow viewRow : view.deriveRows(key, row, loader)) {
                 digests.addDelta(
                         view.getView().id(),

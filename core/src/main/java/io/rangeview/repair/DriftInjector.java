@@ -18,6 +18,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
 import io.rangeview.table.row.LargeCells;
+import io.rangeview.table.row.PartialRows;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewRow;
@@ -103,7 +104,7 @@ public final class DriftInjector {
             case MISSING -> RowMutation.createDelete(row.key(), LargeCells.listColumnIds(row.cells()));
             case EXTRA ->
                 RowMutation.createUpdate(
-                        KeyRange.getSuccessor(row.key()),
+                        table.isAggregateView() ? PartialRows.addSecond(row.key()) : KeyRange.getSuccessor(row.key()),
                         row.record(),
                         List.of(),
                         row.cells(),
@@ -111,7 +112,7 @@ public final class DriftInjector {
             case STALE ->
                 new RowMutation(
                         row.key(),
-                        changeValue(row, requireNonNull(findChangeableCell(table, row))),
+                        changeValue(table, row, requireNonNull(findChangeableCell(table, row))),
                         List.of(),
                         List.of());
         };
@@ -119,6 +120,9 @@ public final class DriftInjector {
 
     /** Returns a regular inline cell that is still valid with its lowest bit inverted, or null. */
     private static @Nullable Cell findChangeableCell(Table table, Row row) {
+        if (table.isAggregateView()) {
+            return row.cells().getFirst();
+        }
         for (Column column : table.regularColumns()) {
             Cell cell = Cell.find(row.cells(), column.id());
             if (cell != null && !cell.isLarge() && cell.payloadLength() > 0 && column.type() != ScalarType.DURATION) {
@@ -128,9 +132,14 @@ public final class DriftInjector {
         return null;
     }
 
-    private static byte[] changeValue(Row row, Cell cell) {
+    private static byte[] changeValue(Table table, Row row, Cell cell) {
         byte[] record = row.record().clone();
-        record[cell.payloadOffset() + cell.payloadLength() - 1] ^= 1;
+        if (table.isAggregateView()) {
+            // The payload starts with the row count, whose two lowest bits are its kind and sign.
+            record[cell.payloadOffset()] ^= 4;
+        } else {
+            record[cell.payloadOffset() + cell.payloadLength() - 1] ^= 1;
+        }
         return record;
     }
 }

@@ -143,7 +143,8 @@ public final class OmittedRowFinder {
     private void addSearches(BaseReplica replica) {
         for (Table table : replica.getSchema().getSchema().getViews()) {
             ViewFunction view = Objects.requireNonNull(replica.getSchema().findView(table.id()));
-            if (replica.getLargeColumnIds(view.getBaseTableId()).stream().anyMatch(view::isKeyColumn)) {
+            if (!table.isAggregateView()
+                    && replica.getLargeColumnIds(view.getBaseTableId()).stream().anyMatch(view::isKeyColumn)) {
                 KeyRange keys = replica.getKeyspace().getRowKeys(view.getBaseTableId());
                 findingsBySearch.putIfAbsent(
                         new SearchId(replica, table.id()),

@@ -76,6 +76,15 @@ public record IndexDefinition(
                 List.of(),
                 Map.of(),
                 new ViewDefinition(
-                        baseTable.id(), List.of(), "", false, maxStalenessMillis, bucketCount, false, this, null));
+                        baseTable.id(),
+                        List.of(),
+                        "",
+                        false,
+                        maxStalenessMillis,
+                        bucketCount,
+                        false,
+                        this,
+                        null,
+                        null));
     }
 }

@@ -3,6 +3,7 @@ package io.rangeview.schema;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -133,6 +134,11 @@ public final class RowKeys {
         } catch (DecodingException _) {
             return bound;
         }
+    }
+
+    /** Returns a copy of {@code key} in the table with {@code tableId}. */
+    public static byte[] replaceTableId(byte[] key, int tableId) {
+        return ByteBuffer.wrap(key.clone()).putInt(tableId).array();
     }
 
     public static int getTableId(byte[] key) {

@@ -95,6 +95,15 @@ public record Table(
         return view != null && view.index() != null;
     }
 
+    public boolean isAggregateView() {
+        return view != null && view.aggregates() != null;
+    }
+
+    /** Requires {@link #isAggregateView}. */
+    public List<ViewAggregate> getAggregates() {
+        return Objects.requireNonNull(Objects.requireNonNull(view).aggregates());
+    }
+
     /** Requires {@link #isIndex}. */
     public IndexDefinition getIndex() {
         return Objects.requireNonNull(Objects.requireNonNull(view).index());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     saves their copies, and costs the reads that select them. See journal/design/view-references.md
  * @param index null for a materialized view
  * @param formerName the name before the latest rename or swap, under which paged reads may have begun; otherwise null
+ * @param aggregates null unless the view has {@code GROUP BY}. It then has one row for each key, whose regular columns are these
  */
 public record ViewDefinition(
         int baseTableId,
@@ -29,13 +30,15 @@ public record ViewDefinition(
         int bucketCount,
         boolean referencesLargeCells,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IndexDefinition index,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ViewAggregate> aggregates) {
 
     public ViewDefinition {
         if (bucketCount < 1) {
             throw new IllegalArgumentException("bucketCount must be positive, got " + bucketCount);
         }
         filters = List.copyOf(filters);
+        aggregates = aggregates == null ? null : List.copyOf(aggregates);
     }
 
     /** Defines a materialized view. */
@@ -56,6 +59,7 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 null,
+                null,
                 null);
     }
 
@@ -69,6 +73,20 @@ public record ViewDefinition(
         this(baseTableId, filters, whereClause, includesAllColumns, maxStalenessMillis, 1, false);
     }
 
+    public ViewDefinition withAggregates(List<ViewAggregate> newAggregates) {
+        return new ViewDefinition(
+                baseTableId,
+                filters,
+                whereClause,
+                includesAllColumns,
+                maxStalenessMillis,
+                bucketCount,
+                referencesLargeCells,
+                index,
+                formerName,
+                newAggregates);
+    }
+
     public ViewDefinition withBaseTableId(int newBaseTableId) {
         return new ViewDefinition(
                 newBaseTableId,
@@ -79,7 +97,8 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index,
-                formerName);
+                formerName,
+                aggregates);
     }
 
     public ViewDefinition withColumnIds(IntUnaryOperator idMapper) {
@@ -94,7 +113,12 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index == null ? null : index.withColumnId(idMapper.applyAsInt(index.columnId())),
-                formerName);
+                formerName,
+                aggregates == null
+                        ? null
+                        : aggregates.stream()
+                                .map(aggregate -> aggregate.withArgumentId(idMapper))
+                                .toList());
     }
 
     public ViewDefinition withMaxStalenessMillis(long newMaxStalenessMillis) {
@@ -107,7 +131,8 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index,
-                formerName);
+                formerName,
+                aggregates);
     }
 
     public ViewDefinition withFormerName(String newFormerName) {
@@ -120,7 +145,8 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index,
-                newFormerName);
+                newFormerName,
+                aggregates);
     }
 
     public ViewDefinition withFilters(List<ColumnFilter> newFilters, String newWhereClause) {
@@ -133,7 +159,8 @@ public record ViewDefinition(
                 bucketCount,
                 referencesLargeCells,
                 index,
-                formerName);
+                formerName,
+                aggregates);
     }
 
     /**

@@ -29,6 +29,7 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.read.GroupReader;
 import io.rangeview.table.read.ReferencingResult;
 import io.rangeview.table.read.RowReader;
 import io.rangeview.table.row.BaseRow;
@@ -115,7 +116,9 @@ final class AppliedRange {
                 throw new RequestException(RequestException.Kind.UNAVAILABLE, "the snapshot has expired");
             }
             StoreReader snapshot = view == null && snapshotIds.isEmpty() ? store : getViewSnapshot(view, snapshotIds);
-            ReadResult result = RowReader.readRows(snapshot, shortRequest, warnings);
+            ReadResult result = view != null && view.getView().isAggregateView()
+                    ? GroupReader.readGroups(snapshot, view.getView(), shortRequest, warnings)
+                    : RowReader.readRows(snapshot, shortRequest, warnings);
             if (view != null && result.hasBaseReferences()) {
                 result = resolveReferences(view, shortRequest, result);
             }
@@ -189,7 +192,7 @@ final class AppliedRange {
 
     private StoreReader computeView(ViewFunction view) {
         WriteSet writes = new WriteSet();
-        try (StoreIterator rows = RowStorage.scanRows(store, KEYSPACE.getRowKeys(view.getBaseTableId()))) {
+        try (StoreIterator rows = RowStorage.scanRows(store, KEYSPACE.getRowKeys(RangeSchema.getSourceTableId(view)))) {
             while (rows.next()) {
                 ValueLoader loader = ValueLoader.forStoredRow(store, rows.getKey());
                 for (ViewRow row : view.deriveRows(rows.getKey(), BaseRow.decodeLiveCells(rows.getValue()), loader)) {

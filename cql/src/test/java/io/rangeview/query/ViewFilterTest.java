@@ -191,7 +191,7 @@ class ViewFilterTest {
             driver = blobAsInt(uuidAsBlob(uuid())) | random value
             token(id) > 0                          | token()
             size.width = 1                         | a field
-            day > 0 GROUP BY id                    | GROUP BY in a materialized view
+            day > 0 GROUP BY id                    | GROUP BY must list each column
             day > 0 ORDER BY day                   | ORDER BY in a materialized view
             day > 0 LIMIT 5                        | LIMIT
             day > 0 ALLOW FILTERING                | ALLOW FILTERING in a materialized view

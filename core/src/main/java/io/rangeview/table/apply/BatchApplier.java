@@ -329,6 +329,7 @@ public final class BatchApplier {
         recorder.archiveChange(new ArchivedChange.SchemaVersion(
                 state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
         state.addColumnDrops(oldSchema);
+        AggregateSweep.startSweeps(state, oldSchema);
         if (state.getPosition().index() + 1 != postponedSweepIndex) {
             createCleaner().continueSweep();
         }

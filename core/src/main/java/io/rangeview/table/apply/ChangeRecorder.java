@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns edited rows into store writes, change log entries and view deltas, for one batch of entries. */
@@ -117,8 +118,30 @@ final class ChangeRecorder {
         PendingDeleteMask streamMask = partition.getTable().getStreamId() == ChangeStreams.NO_STREAM
                 ? null
                 : PendingDeleteMask.createForEntry(state.getPendingDeletes(), buffer, partition.getTable());
-        partition.drainRows(row -> prepareRow(row, partition, streamMask, mayChangeValues, changes));
+        PartialRowRecorder partialRows =
+                partition.getTable().getAggregates().isEmpty() ? null : createPartialRowRecorder();
+        partition.drainRows(row -> prepareRow(row, partition, streamMask, mayChangeValues, partialRows, changes));
+        if (partialRows != null) {
+            partialRows.prepareChanges((mutation, oldRecord, segmentChange) ->
+                    changes.add(preparePartialRow(mutation, oldRecord, segmentChange)));
+        }
         return changes;
+    }
+
+    PartialRowRecorder createPartialRowRecorder() {
+        return new PartialRowRecorder(state, buffer, deltas, index);
+    }
+
+    /** Records the changes that {@code source} passes to its argument. No limit may apply to the current entry. */
+    void recordPartialRows(Consumer<PartialRowRecorder.ChangeSink> source) {
+        source.accept((mutation, oldRecord, segmentChange) -> recordMutation(
+                mutation, preparePartialRow(mutation, oldRecord, segmentChange).rowChange()));
+        deltas.commitDeltas();
+    }
+
+    private PreparedChange preparePartialRow(
+            RowMutation mutation, byte @Nullable [] oldRecord, SegmentChange segmentChange) {
+        return prepareChange(mutation, createRowChange(mutation, oldRecord, List.of(segmentChange), Map.of()), 0, 0);
     }
 
     private PreparedChange prepareChange(
@@ -214,6 +237,7 @@ final class ChangeRecorder {
             PartitionEditor partition,
             @Nullable PendingDeleteMask streamMask,
             boolean mayChangeValues,
+            @Nullable PartialRowRecorder partialRows,
             List<PreparedChange> changes) {
 
         BaseRow oldRow = editor.getOldRow();
@@ -232,6 +256,9 @@ final class ChangeRecorder {
                 buffer.getScratch(),
                 partition.getViews().size());
         views.recordViews(partition);
+        if (partialRows != null) {
+            partialRows.addEdit(partition.getTable().getAggregates(), editor);
+        }
         RowMutation mutation = newRow.cells().mayHaveEditedLargeCell()
                 ? RowMutation.createUpdate(editor.getKey(), record, oldRow.cells(), newRow.cells(), editor)
                 : new RowMutation(editor.getKey(), record, List.of(), List.of());

@@ -132,6 +132,7 @@ public final class ReadSet {
 
     private boolean readsOnlyKeys(Command.Write write, BaseTable table, RangeState state) {
         return keys.getByteCount() < MAX_KEY_BYTES
+                && table.getAggregates().isEmpty()
                 && namesFewRows(write, table)
                 && !needsUnfinishedWork(write.write(), state)
                 && !mayBeLateResend(write, state)

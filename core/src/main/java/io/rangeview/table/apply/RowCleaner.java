@@ -85,6 +85,10 @@ final class RowCleaner {
             return;
         }
         int tableId = RowKeys.getTableId(keys.start());
+        if (InternalTables.isPartialTable(tableId)) {
+            new AggregateSweep(state, buffer, recorder).continueSweep(keys);
+            return;
+        }
         for (byte[] key : buffer.listKeys(keys, MAX_ROWS_PER_STEP + 1)) {
             if (isStepFull()) {
                 state.setSweep(tableId, keys.withStart(key));

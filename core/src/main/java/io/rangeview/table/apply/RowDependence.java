@@ -22,6 +22,9 @@ final class RowDependence {
     /** An ordinary row has view keys below 1 MiB, so this many stay within the limit on their total size. */
     private static final int MAX_VIEW_ROW_COUNT = 16;
 
+    /** The partial rows that one base row can change in an aggregate view take less memory than this many view rows. */
+    private static final int AGGREGATE_WEIGHT = 4;
+
     private RowDependence() {}
 
     static boolean mayRowsRefuseWrite(RangeState state, BaseTable table, Command.Write command, WriteOrder order) {
@@ -31,7 +34,11 @@ final class RowDependence {
                 || (order.overtake() != null && !order.overtake().isNone())
                 || state.getRowBounds().mayRefuseWrite(write.tableId(), order.timestamp())
                 || write.operations().size() > MAX_OPERATION_COUNT
-                || write.operations().size() * table.getViews().size() > MAX_VIEW_ROW_COUNT
+                || write.operations().size()
+                                * (table.getViews().size()
+                                        + AGGREGATE_WEIGHT
+                                                * table.getAggregates().size())
+                        > MAX_VIEW_ROW_COUNT
                 || MemoryCosts.estimateWrite(table, write) > RowBounds.MAX_ORDINARY_BYTES) {
             return true;
         }

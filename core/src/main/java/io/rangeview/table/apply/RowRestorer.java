@@ -17,7 +17,6 @@ import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.state.RangeState;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,7 +57,7 @@ public final class RowRestorer {
         }
         List<PendingDelete.Remainder> deletes = content.decodePendingDeletes();
         List<byte[]> keys = content.rows().stream()
-                .map(row -> replaceTableId(row.key(), content.stagedTableId()))
+                .map(row -> RowKeys.replaceTableId(row.key(), content.stagedTableId()))
                 .toList();
         boolean areAbsent = areAbsent(keys);
         for (int index = 0; index < keys.size(); index++) {
@@ -146,13 +145,9 @@ public final class RowRestorer {
         return new PartitionHeader(header.tombstones().stream()
                 .map(tombstone -> new PartitionHeader.RangeTombstone(
                         new KeyRange(
-                                replaceTableId(tombstone.keys().start(), tableId),
-                                replaceTableId(tombstone.keys().end(), tableId)),
+                                RowKeys.replaceTableId(tombstone.keys().start(), tableId),
+                                RowKeys.replaceTableId(tombstone.keys().end(), tableId)),
                         tombstone.stamp()))
                 .toList());
-    }
-
-    private static byte[] replaceTableId(byte[] key, int tableId) {
-        return ByteBuffer.wrap(key.clone()).putInt(tableId).array();
     }
 }

@@ -39,7 +39,7 @@ public record DamagedTables(Set<Integer> tableIds) {
     /** Returns a clause that names the tables. */
     public String describeDamage(Schema schema) {
         return tableIds.stream()
-                .map(tableId -> schema.findStoredTable(tableId % InternalTables.BATCH_LOG_ID))
+                .map(tableId -> schema.findStoredTable(InternalTables.getOwnerId(tableId)))
                 .map(DamagedTables::formatName)
                 .distinct()
                 .sorted()
@@ -51,7 +51,7 @@ public record DamagedTables(Set<Integer> tableIds) {
     public List<Integer> listBaseTableIds() {
         return tableIds.stream()
                 .filter(tableId -> tableId != InternalTables.BATCH_LOG_ID)
-                .map(tableId -> tableId % InternalTables.BATCH_LOG_ID)
+                .map(InternalTables::getOwnerId)
                 .distinct()
                 .sorted()
                 .toList();

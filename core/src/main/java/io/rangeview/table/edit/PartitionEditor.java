@@ -6,6 +6,7 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.aggregate.AggregateFunction;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.BaseRow;
@@ -188,6 +189,9 @@ public final class PartitionEditor {
             RowEditor row = getRow(rowKey);
             deletedBytes += countRowBytes(row);
             deleteMemoryBytes += MemoryCosts.predictDelete(row, table.getViews());
+            for (AggregateFunction aggregate : table.getAggregates()) {
+                deleteMemoryBytes += aggregate.estimateRemovalBytes(row.getOldRow());
+            }
         }
         WriteOrder rowOrder = order.isFormat3() && !unfinishedDeletes.isEmpty() ? order.withoutRefusal() : order;
         for (RowEditor row : rows.listRows(keys)) {

@@ -45,6 +45,9 @@ public final class ViewKeyCheck {
     }
 
     private static void checkValue(BaseTable table, Column column, byte[] value) {
+        for (int index = 0; index < table.getAggregates().size(); index++) {
+            table.getAggregates().get(index).checkValue(column, value);
+        }
         boolean isOversized = value.length > ViewFunction.MAX_KEY_VALUE_BYTES;
         if (!isOversized && value.length > 0 && column.type() instanceof ScalarType) {
             return;

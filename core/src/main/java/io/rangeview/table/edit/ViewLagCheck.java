@@ -2,6 +2,10 @@ package io.rangeview.table.edit;
 
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.table.aggregate.AggregateFunction;
+import io.rangeview.table.aggregate.PartialDeltas;
+import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.row.PartialRows;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
 import java.util.Arrays;
@@ -18,6 +22,11 @@ public final class ViewLagCheck {
             for (ViewFunction view : partition.getViews()) {
                 if (changesRanges(view, editor, viewRanges, layout)) {
                     return "it changes a range of " + view.getView().describeTable() + " whose replicas lag";
+                }
+            }
+            for (AggregateFunction aggregate : partition.getTable().getAggregates()) {
+                if (changesRanges(aggregate, editor, viewRanges, layout)) {
+                    return "it changes a range of " + aggregate.getView().describeTable() + " whose replicas lag";
                 }
             }
             editor.discardLoadedValues();
@@ -41,6 +50,18 @@ public final class ViewLagCheck {
         ViewRow newRow = view.deriveRow(editor.getKey(), editor.buildRow(), editor);
         return !areEqual(oldRow, newRow)
                 && (isInRanges(oldRow, viewRanges, layout) || isInRanges(newRow, viewRanges, layout));
+    }
+
+    private static boolean changesRanges(
+            AggregateFunction aggregate, RowEditor editor, BitSet viewRanges, RangeLayout layout) {
+        var keyspace = new RangeKeyspace(layout, layout.getRange(RowKeys.getToken(editor.getKey())));
+        PartialDeltas deltas = new PartialDeltas(keyspace, null, _ -> {});
+        aggregate.addRow(editor.getOldRow(), editor, -1, deltas);
+        aggregate.addRow(editor.buildRow(), editor, 1, deltas);
+        return deltas.getDeltas().stream()
+                .filter(delta -> !delta.getTotals().isZero())
+                .map(delta -> PartialRows.deriveViewKey(delta.getViewId(), delta.getKey()))
+                .anyMatch(viewKey -> viewRanges.get(layout.getRange(RowKeys.getToken(viewKey))));
     }
 
     private static boolean areEqual(@Nullable ViewRow first, @Nullable ViewRow second) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
+import io.rangeview.table.aggregate.AggregateFunction;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 public final class BaseTable {
     private final Table table;
     private final List<ViewFunction> views;
+    private final List<AggregateFunction> aggregates;
     private final @Nullable Column[] columnsById;
     private final int droppedColumnCount;
     private final long planVersion;
     private final long nameHash;
     private final int streamId;
 
-    BaseTable(Table table, long planVersion, List<ViewFunction> views, int streamId) {
+    BaseTable(
+            Table table, long planVersion, List<ViewFunction> views, List<AggregateFunction> aggregates, int streamId) {
+        this.aggregates = aggregates;
         this.streamId = streamId;
         this.planVersion = planVersion;
         this.table = table;
@@ -40,7 +44,7 @@ public final class BaseTable {
     }
 
     BaseTable withStreamId(int newStreamId) {
-        var copy = new BaseTable(table, planVersion, views, newStreamId);
+        var copy = new BaseTable(table, planVersion, views, aggregates, newStreamId);
         System.arraycopy(columnsById, 0, copy.columnsById, 0, columnsById.length);
         return copy;
     }
@@ -49,8 +53,14 @@ public final class BaseTable {
         return table;
     }
 
+    /** Returns the views and indexes that have rows for each base row. */
     public List<ViewFunction> getViews() {
         return views;
+    }
+
+    /** Returns the aggregate views. */
+    public List<AggregateFunction> getAggregates() {
+        return aggregates;
     }
 
     /** Returns null for a dropped column, unless the range still stores it. */

@@ -7,6 +7,7 @@ import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.table.aggregate.AggregateFunction;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.ViewFunction;
@@ -28,6 +29,7 @@ public final class RangeSchema {
     private final Int2ObjectHashMap<ViewFunction> viewsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<BaseTable> baseTablesById = new Int2ObjectHashMap<>();
     private final boolean isArchived;
+    private final Int2ObjectHashMap<AggregateFunction> aggregatesByViewId = new Int2ObjectHashMap<>();
     private final List<Integer> baseTableIds;
     private final List<BaseTable> streamTables;
     private final Set<Integer> deferredStreamIds = new HashSet<>();
@@ -45,6 +47,9 @@ public final class RangeSchema {
             }
             ViewFunction function = new ViewFunction(baseTable, view);
             viewsById.put(view.id(), function);
+            if (view.isAggregateView()) {
+                aggregatesByViewId.put(view.id(), new AggregateFunction(baseTable, view));
+            }
             viewsByBaseTableId
                     .computeIfAbsent(function.getBaseTableId(), _ -> new ArrayList<>())
                     .add(function);
@@ -56,7 +61,13 @@ public final class RangeSchema {
                         new BaseTable(
                                 table,
                                 schema.getPlanVersion(table.id()),
-                                getViewsOf(table.id()),
+                                getViewsOf(table.id()).stream()
+                                        .filter(view -> !view.getView().isAggregateView())
+                                        .toList(),
+                                schema.getViewsOf(table.id()).stream()
+                                        .filter(Table::isAggregateView)
+                                        .map(view -> requireNonNull(findAggregate(view.id())))
+                                        .toList(),
                                 ChangeStreams.getStreamId(schema, table)));
             }
         }
@@ -64,7 +75,8 @@ public final class RangeSchema {
         // reach its rows.
         schema.listRetainedTables()
                 .forEach(table -> baseTablesById.put(
-                        table.id(), new BaseTable(table, Long.MAX_VALUE, List.of(), ChangeStreams.NO_STREAM)));
+                        table.id(),
+                        new BaseTable(table, Long.MAX_VALUE, List.of(), List.of(), ChangeStreams.NO_STREAM)));
         this.baseTableIds = List.copyOf(computeBaseTableIds());
         this.streamTables = listSchemaTableIds().stream()
                 .map(tableId -> requireNonNull(findBaseTable(tableId)))
@@ -141,6 +153,26 @@ public final class RangeSchema {
         return viewsById.get(viewId);
     }
 
+    public @Nullable AggregateFunction findAggregate(int viewId) {
+        return aggregatesByViewId.get(viewId);
+    }
+
+    /** Returns the id of the table from whose records {@code view} derives its rows. For an aggregate view, that is the table of its partial rows. */
+    public static int getSourceTableId(ViewFunction view) {
+        return view.getView().isAggregateView()
+                ? InternalTables.getPartialTableId(view.getView().id())
+                : view.getBaseTableId();
+    }
+
+    /** Returns the views whose {@link #getSourceTableId} is {@code tableId}. */
+    public List<ViewFunction> getViewsDerivedFrom(int tableId) {
+        if (InternalTables.isPartialTable(tableId)) {
+            return List.of(requireNonNull(findView(InternalTables.getOwnerId(tableId))));
+        }
+        BaseTable table = findBaseTable(tableId);
+        return table == null ? List.of() : table.getViews();
+    }
+
     /** Returns the ids of all tables that the base store holds, {@link InternalTables} included, in ascending order. */
     public List<Integer> listBaseTableIds() {
         return baseTableIds;
@@ -150,6 +182,9 @@ public final class RangeSchema {
         List<Integer> tableIds = new ArrayList<>(listSchemaTableIds());
         tableIds.add(InternalTables.BATCH_LOG_ID);
         listSchemaTableIds().forEach(tableId -> tableIds.add(InternalTables.getExpiryIndexId(tableId)));
+        aggregatesByViewId.keySet().stream()
+                .sorted()
+                .forEach(viewId -> tableIds.add(InternalTables.getPartialTableId(viewId)));
         return tableIds;
     }
 

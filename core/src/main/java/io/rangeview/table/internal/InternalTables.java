@@ -14,6 +14,9 @@ public final class InternalTables {
     /** The id of the batch log of release 0.3.0. That of a table's {@link ExpiryIndex} is this plus the table's id. */
     public static final int BATCH_LOG_ID = 1 << 30;
 
+    /** The id of the table of an aggregate view's partial rows is this plus the view's id. */
+    private static final int PARTIAL_TABLE_BASE_ID = BATCH_LOG_ID + (1 << 29);
+
     private InternalTables() {}
 
     public static boolean isInternal(int tableId) {
@@ -21,7 +24,20 @@ public final class InternalTables {
     }
 
     public static boolean isExpiryIndex(int tableId) {
-        return tableId > BATCH_LOG_ID;
+        return tableId > BATCH_LOG_ID && !isPartialTable(tableId);
+    }
+
+    public static boolean isPartialTable(int tableId) {
+        return tableId > PARTIAL_TABLE_BASE_ID;
+    }
+
+    public static int getPartialTableId(int viewId) {
+        return PARTIAL_TABLE_BASE_ID + viewId;
+    }
+
+    /** Returns the id of the table or view that an internal table belongs to, 0 for the batch log, and otherwise {@code tableId}. */
+    public static int getOwnerId(int tableId) {
+        return isPartialTable(tableId) ? tableId - PARTIAL_TABLE_BASE_ID : tableId % BATCH_LOG_ID;
     }
 
     public static int getExpiryIndexId(int baseTableId) {
@@ -30,7 +46,7 @@ public final class InternalTables {
 
     /** Returns whether a range with {@code schema} keeps the records of {@code tableId}, which may be internal. */
     public static boolean isStored(int tableId, Schema schema) {
-        return tableId == BATCH_LOG_ID || schema.findStoredTable(tableId % BATCH_LOG_ID) != null;
+        return tableId == BATCH_LOG_ID || schema.findStoredTable(getOwnerId(tableId)) != null;
     }
 
     public static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {

@@ -15,6 +15,7 @@ import io.rangeview.runtime.PendingTasks;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.runtime.Urgency;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.ResidentSnapshot;
 import io.rangeview.storage.StoreReader;
@@ -87,6 +88,7 @@ public final class ReadThrottle {
         private ReadMeter meter = new ReadMeter(this, 0);
         private @Nullable ResidentAccess loopAccess;
         private boolean isOnLoop;
+        private @Nullable Table aggregateView;
         private int resultBytes;
         private long reservedBytes;
         /** The reservation that {@link MemoryAccounts#allowsOverdraft} has refused to the last task, or 0. */
@@ -164,19 +166,26 @@ public final class ReadThrottle {
             ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);
             ReadResult result;
             try {
-                result = RowReader.readRows(
-                        snapshot,
-                        request,
-                        warnings,
-                        buffer,
-                        prefersWholePartitions ? new PartitionBoundary() : null,
-                        meter);
+                result = aggregateView != null
+                        ? new GroupReader(snapshot, aggregateView, request, meter).readGroups(warnings, buffer)
+                        : RowReader.readRows(
+                                snapshot,
+                                request,
+                                warnings,
+                                buffer,
+                                prefersWholePartitions ? new PartitionBoundary() : null,
+                                meter);
             } finally {
                 if (buffer.getArray().length <= MAX_SPARE_BUFFER_BYTES) {
                     spareBuffers.offer(buffer);
                 }
             }
             return countResult(result);
+        }
+
+        /** Makes {@link #readRows} add up the partial rows of {@code view}. */
+        public void setAggregateView(Table view) {
+            aggregateView = view;
         }
 
         /** Notes that the task's snapshot bypasses the store's cache. */

@@ -45,6 +45,11 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         }
     }
 
+    /** Returns the header of a row in which nothing expires. */
+    static int encodePlainHeader(int liveCellCount) {
+        return liveCellCount << FLAG_BITS;
+    }
+
     /** Writes all that precedes the cells. */
     static void writeHeader(int liveCellCount, boolean isStatic, @Nullable RowExpiry expiry, ByteWriter writer) {
         int flags = (isStatic && liveCellCount > 0 ? STATIC_FLAG : 0) | (expiry == null ? 0 : EXPIRY_FLAG);

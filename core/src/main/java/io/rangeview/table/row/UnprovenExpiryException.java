@@ -6,7 +6,7 @@ public final class UnprovenExpiryException extends RuntimeException {
 
     private final long expirySeconds;
 
-    UnprovenExpiryException(long expirySeconds) {
+    public UnprovenExpiryException(long expirySeconds) {
         super("no proof covers the expiry at " + expirySeconds, null, false, false);
         this.expirySeconds = expirySeconds;
     }

@@ -77,6 +77,9 @@ public final class ViewFunction {
 
     /** Returns whether each key of {@code view} ends with the partition prefix of its base row. */
     public static boolean needsKeySuffix(Table baseTable, Table view) {
+        if (view.isAggregateView()) {
+            return false;
+        }
         Stream<Column> paddedColumns = view.partitionKey().stream()
                 .filter(column -> view.hasCurrentFormat() && PartitionKeys.hasFields(column.type()));
         return Stream.concat(paddedColumns, view.clusteringKey().stream())
@@ -145,10 +148,16 @@ public final class ViewFunction {
         return !definition.referencesLargeCells() && isSelectedColumn(columnId);
     }
 
-    /** Returns the view row or the index entries of the base row at {@code baseKey}. */
+    /** Returns the view row or the index entries of the base row at {@code baseKey}. An aggregate view takes one of its {@link PartialRows} instead. */
     public List<ViewRow> deriveRows(byte[] baseKey, BaseRow row, ValueLoader loader) {
         if (indexFunction != null) {
             return indexFunction.deriveEntries(baseKey, row, loader);
+        }
+        if (view.isAggregateView()) {
+            return row.isLive()
+                    ? List.of(PartialRows.deriveViewRow(
+                            view.id(), baseKey, row.cells().getFirst()))
+                    : List.of();
         }
         ViewRow viewRow = deriveRow(baseKey, row, loader);
         return viewRow == null ? List.of() : List.of(viewRow);

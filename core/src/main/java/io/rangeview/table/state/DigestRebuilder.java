@@ -28,6 +28,9 @@ public record DigestRebuilder(Store store, RangeState state) {
     public void rebuildDigests() {
         for (int tableId : state.getSchema().listBaseTableIds()) {
             state.setTableDigest(tableId, hashUsableRecords(tableId));
+            if (InternalTables.isPartialTable(tableId)) {
+                state.restartAggregateSweep(InternalTables.getOwnerId(tableId));
+            }
         }
         IntentTable intents = state.getIntents();
         for (Intent intent : List.copyOf(intents.getIntents())) {
@@ -86,7 +89,7 @@ public record DigestRebuilder(Store store, RangeState state) {
                         .anyMatch(truncation -> ChangeBacklog.getKeys(state.getKeyspace(), truncation.newTableId())
                                 .contains(rows.getKey()));
             }
-            return RowKeys.getTableId(rows.getKey()) <= InternalTables.BATCH_LOG_ID || isRowExpiring(rows.getKey());
+            return !InternalTables.isExpiryIndex(RowKeys.getTableId(rows.getKey())) || isRowExpiring(rows.getKey());
         } catch (DriftException | DecodingException _) {
             return false;
         }

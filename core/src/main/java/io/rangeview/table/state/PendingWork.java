@@ -50,9 +50,14 @@ public final class PendingWork implements Encodable {
      *
      * @param nextExpirySeconds no entry of the expiry index is due earlier
      * @param batches in log order
+     * @param sweptViewIds the aggregate views whose sweep is unfinished
      */
     public record Summary(
-            Set<Integer> deleteTableIds, boolean hasSweeps, long nextExpirySeconds, List<BatchLog.Key> batches) {
+            Set<Integer> deleteTableIds,
+            boolean hasSweeps,
+            long nextExpirySeconds,
+            List<BatchLog.Key> batches,
+            Set<Integer> sweptViewIds) {
         public boolean hasDeletes() {
             return !deleteTableIds.isEmpty();
         }
@@ -74,7 +79,11 @@ public final class PendingWork implements Encodable {
                     deletes.stream().map(PendingWork::getTableId).collect(Collectors.toUnmodifiableSet()),
                     !sweepsByTableId.isEmpty() || hasDueTruncation,
                     nextExpirySeconds,
-                    List.copyOf(batchesByIndex.values()));
+                    List.copyOf(batchesByIndex.values()),
+                    sweepsByTableId.keySet().stream()
+                            .filter(InternalTables::isPartialTable)
+                            .map(InternalTables::getOwnerId)
+                            .collect(Collectors.toUnmodifiableSet()));
         }
         return summary;
     }
@@ -145,6 +154,13 @@ public final class PendingWork implements Encodable {
         return sweepsByTableId.containsKey(tableId);
     }
 
+    /** Returns whether the partial rows of an aggregate view include the base row at {@code rowKey}. */
+    public boolean isAggregated(int viewId, byte[] rowKey) {
+        KeyRange keys =
+                sweepsByTableId.isEmpty() ? null : sweepsByTableId.get(InternalTables.getPartialTableId(viewId));
+        return keys == null || !keys.contains(RowKeys.replaceTableId(rowKey, InternalTables.getPartialTableId(viewId)));
+    }
+
     void setSweep(int tableId, @Nullable KeyRange remainingKeys) {
         sweepsByTableId.compute(tableId, (_, _) -> remainingKeys);
         summary = null;
@@ -156,7 +172,7 @@ public final class PendingWork implements Encodable {
     }
 
     void removeDroppedTables(Schema schema) {
-        sweepsByTableId.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null);
+        sweepsByTableId.keySet().removeIf(tableId -> !InternalTables.isStored(tableId, schema));
         summary = null;
     }
 
@@ -175,7 +191,8 @@ public final class PendingWork implements Encodable {
             if (!IntentLog.isIntentKey(key) && !ChangeBacklog.isBacklogKey(key)) {
                 toggleBatch(BatchLog.Key.fromRowKey(key));
             }
-        } else if (ExpiryIndex.getExpirySeconds(key) < nextExpirySeconds) {
+        } else if (InternalTables.isExpiryIndex(RowKeys.getTableId(key))
+                && ExpiryIndex.getExpirySeconds(key) < nextExpirySeconds) {
             setNextExpirySeconds(ExpiryIndex.getExpirySeconds(key));
         }
     }

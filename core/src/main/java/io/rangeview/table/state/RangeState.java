@@ -357,6 +357,12 @@ public final class RangeState {
         needsCheckpoint = true;
     }
 
+    /** Makes later steps replace the partial rows of an aggregate view by new ones. */
+    public void restartAggregateSweep(int viewId) {
+        int tableId = InternalTables.getPartialTableId(viewId);
+        setSweep(tableId, keyspace.getRowKeys(tableId));
+    }
+
     public void setNextExpirySeconds(long seconds) {
         pendingWork.setNextExpirySeconds(seconds);
         needsCheckpoint = true;

@@ -16,6 +16,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.ResidentAccess;
 import io.rangeview.storage.ResidentSnapshot;
 import io.rangeview.storage.Store;
@@ -144,8 +145,16 @@ final class ViewSnapshotReader {
             boolean mayRunOnLoop,
             Function<ReadThrottle.Read, WorkerResult> reader,
             Consumer<Outcome> callback) {
+        Table view = metadataService.getMetadata().schema().findTable(request.tableId());
+        if (view == null) {
+            callback.accept(new Outcome(new Reply.Failure(RequestException.createStaleSchema(request.tableId()))));
+            return;
+        }
         ReadThrottle.Read read =
                 readThrottle.createRead(request, deadlineNanos, refusal -> callback.accept(new Outcome(refusal)));
+        if (view.isAggregateView()) {
+            read.setAggregateView(view);
+        }
         if (mayRunOnLoop && loopAccess != null) {
             read.allowLoop(loopAccess);
         }

@@ -8,6 +8,7 @@ import io.rangeview.memory.MemoryAccount;
 import io.rangeview.runtime.CoalescedTask;
 import io.rangeview.runtime.WorkerPool;
 import io.rangeview.storage.StoreReader;
+import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.ViewFunction;
@@ -199,7 +200,7 @@ final class CatchUpScheduler {
         group.cache().limitGrowth(group.feeds().size() > 1 ? freeCacheBytes / MAX_RUNNING_CHUNKS : 0);
         CatchUpReader reader = getOrCreateReader(feed, group.cache());
         int tableId =
-                requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
+                RangeSchema.getSourceTableId(requireNonNull(replica.getSchema().findView(feed.getViewId())));
         List<Integer> largeColumnIds = replica.getLargeColumnIds(tableId);
         runningChunkCount++;
         Function<StoreReader, CatchUpReader.Result> read = snapshot -> {

@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.runtime.CoalescedTask;
+import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.replica.BaseReplica;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -36,7 +37,7 @@ final class CopyScheduler {
     void addFeed(OutgoingFeed feed) {
         BaseReplica replica = feed.getReplica();
         int tableId =
-                requireNonNull(replica.getSchema().findView(feed.getViewId())).getBaseTableId();
+                RangeSchema.getSourceTableId(requireNonNull(replica.getSchema().findView(feed.getViewId())));
         (isSubscriberSlow(feed) ? slowNodeTasks : tasks)
                 .computeIfAbsent(new TaskKey(replica, tableId), this::createTask)
                 .addFeed(feed);

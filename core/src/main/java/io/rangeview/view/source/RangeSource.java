@@ -3,6 +3,7 @@ package io.rangeview.view.source;
 import io.rangeview.schema.Table;
 import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.entry.RangeSchema;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.RejectionCause;
@@ -29,6 +30,7 @@ final class RangeSource {
     private final Set<OutgoingFeed> feeds = new LinkedHashSet<>();
     private FeedPosition released = FeedPosition.createUnbuilt(SegmentState.COMPLETE, 0);
     private RangeSchema checkedSchema;
+    private Set<Integer> checkedSweptViewIds;
     private int liveFeedCount;
     private long confirmedRound;
 
@@ -75,6 +77,7 @@ final class RangeSource {
         this.feedIndex = feedIndex;
         this.control = control;
         this.checkedSchema = replica.getSchema();
+        this.checkedSweptViewIds = replica.getPendingWork().sweptViewIds();
     }
 
     BaseReplica getReplica() {
@@ -125,15 +128,19 @@ final class RangeSource {
         feed.advanceStage(OutgoingFeed.Stage.CLOSED);
     }
 
-    /** Accepts the feeds whose view has been created, and rejects those whose view has been dropped. */
+    /** Accepts the feeds whose view has been created, and rejects those whose view has been dropped. An aggregate view counts as created only while it has no sweep (invariant I21). */
     void checkSchema() {
-        if (replica.getSchema().equals(checkedSchema)) {
+        Set<Integer> sweptViewIds = replica.getPendingWork().sweptViewIds();
+        if (replica.getSchema().equals(checkedSchema) && sweptViewIds.equals(checkedSweptViewIds)) {
             return;
         }
         checkedSchema = replica.getSchema();
+        checkedSweptViewIds = sweptViewIds;
         for (OutgoingFeed feed : listFeeds()) {
             if (replica.isDropped(feed.getViewId()) || feed.getStage() == OutgoingFeed.Stage.AWAITING_SCHEMA) {
                 resumeIfSchemaIsKnown(feed);
+            } else if (sweptViewIds.contains(feed.getViewId())) {
+                control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             }
         }
     }
@@ -255,13 +262,16 @@ final class RangeSource {
         Table view = replica.getSchema().getSchema().findTable(feed.getViewId());
         return view != null
                 && view.view() != null
-                && replica.findDamageRefusal(view.view().baseTableId()) != null;
+                && (replica.findDamageRefusal(view.view().baseTableId()) != null
+                        || (view.isAggregateView()
+                                && replica.findDamageRefusal(InternalTables.getPartialTableId(view.id())) != null));
     }
 
     private void resumeIfSchemaIsKnown(OutgoingFeed feed) {
         if (replica.isDropped(feed.getViewId()) || isBaseTableDamaged(feed)) {
             control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
-        } else if (replica.getSchema().findView(feed.getViewId()) != null) {
+        } else if (replica.getSchema().findView(feed.getViewId()) != null
+                && !replica.getPendingWork().sweptViewIds().contains(feed.getViewId())) {
             feed.advanceStage(OutgoingFeed.Stage.ACCEPTED);
             control.advanceFeed(feed);
         }

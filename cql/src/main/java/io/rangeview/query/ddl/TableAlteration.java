@@ -120,7 +120,10 @@ final class TableAlteration {
                 throw createInvalid("cannot drop column " + name + " before its index "
                         + view.getIndex().name());
             }
-            if (view.findColumn(name) != null
+            if (view.findColumn(column.id()) != null
+                    || (view.isAggregateView()
+                            && view.getAggregates().stream()
+                                    .anyMatch(aggregate -> aggregate.argumentId() == column.id()))
                     || getDefinition(view).filters().stream().anyMatch(filter -> filter.columnId() == column.id())) {
                 throw createInvalid("cannot drop column " + name + " before view " + view.name() + ", which uses it");
             }
@@ -140,8 +143,13 @@ final class TableAlteration {
         }
         checkUnusedName(newName);
         checkDroppedType(column.withName(newName));
-        table = withRenamedColumn(table, oldName, newName);
-        views.replaceAll(view -> withRenamedColumn(view, oldName, newName)
+        for (Table view : views) {
+            if (view.findColumn(column.id()) != null && view.findColumn(newName) != null) {
+                throw createInvalid("column " + newName + " already exists in view " + view.getQualifiedName());
+            }
+        }
+        table = withRenamedColumn(table, column.id(), newName);
+        views.replaceAll(view -> withRenamedColumn(view, column.id(), newName)
                 .withView(ViewChanges.renameFilterColumn(getDefinition(view), oldName, newName)));
     }
 
@@ -165,9 +173,9 @@ final class TableAlteration {
         return table.withColumns(columns);
     }
 
-    private static Table withRenamedColumn(Table table, String oldName, String newName) {
+    private static Table withRenamedColumn(Table table, int columnId, String newName) {
         List<Column> columns = table.getColumns();
-        columns.replaceAll(column -> column.name().equals(oldName) ? column.withName(newName) : column);
+        columns.replaceAll(column -> column.id() == columnId ? column.withName(newName) : column);
         return table.withColumns(columns);
     }
 }

@@ -41,15 +41,24 @@ final class ViewChanges {
                 .toList();
 
         List<Property> properties = statement.options().properties();
+        boolean isAggregateView =
+                !statement.aggregates().isEmpty() || !statement.groupBy().isEmpty();
         ViewDefinition definition = new ViewDefinition(
                 baseTable.id(),
                 filters,
                 formatWhereClause(statement.relations()),
-                statement.columnNames().isEmpty(),
+                !isAggregateView && statement.columnNames().isEmpty(),
                 TableOptions.DEFAULT_MAX_STALENESS_MILLIS,
                 TableOptions.parseBucketCount(properties),
                 TableOptions.parseLargeCells(properties));
-        List<Column> columns = getSelectedColumns(statement, compiler);
+        List<Column> columns = new ArrayList<>(
+                definition.includesAllColumns() ? baseTable.getColumns() : getSelectedColumns(statement, compiler));
+        if (isAggregateView) {
+            ViewAggregates aggregates = ViewAggregates.compileAggregates(statement, compiler);
+            ViewAggregates.checkOptions(definition);
+            definition = definition.withAggregates(aggregates.aggregates());
+            columns.addAll(aggregates.columns());
+        }
         columns.forEach(ViewChanges::checkNotStatic);
         ColumnLayout layout = ColumnLayout.arrangeColumns(
                 columns, statement.primaryKey(), statement.options().clusteringOrder());
@@ -97,7 +106,7 @@ final class ViewChanges {
     }
 
     /** A change to a static column would change the view rows of a whole partition. */
-    private static void checkNotStatic(Column column) {
+    static void checkNotStatic(Column column) {
         if (column.isStatic()) {
             throw createInvalid("a view cannot select or filter static column " + column.name());
         }
@@ -127,9 +136,7 @@ final class ViewChanges {
 
     /** The view's key columns are selected implicitly. */
     private static List<Column> getSelectedColumns(SchemaStatement.CreateView statement, TermCompiler compiler) {
-        if (statement.columnNames().isEmpty()) {
-            return compiler.getTable().getColumns();
-        }
+
         Set<String> names = new LinkedHashSet<>(statement.columnNames());
         names.addAll(statement.primaryKey().partitionKey());
         names.addAll(statement.primaryKey().clusteringKey());
@@ -141,7 +148,7 @@ final class ViewChanges {
                 baseTable.getPrimaryKey().stream().map(Column::id).toList();
         for (Column baseColumn : baseTable.getPrimaryKey()) {
             Column viewColumn = view.findColumn(baseColumn.id());
-            if (viewColumn == null || !viewColumn.isPrimaryKey()) {
+            if (!view.isAggregateView() && (viewColumn == null || !viewColumn.isPrimaryKey())) {
                 throw createInvalid("the view's PRIMARY KEY must include base key column " + baseColumn.name());
             }
         }

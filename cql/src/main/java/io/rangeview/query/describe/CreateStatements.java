@@ -7,6 +7,7 @@ import io.rangeview.query.ddl.IndexChanges;
 import io.rangeview.query.ddl.KeyspaceChanges;
 import io.rangeview.query.ddl.OptionText;
 import io.rangeview.query.ddl.TableOptions;
+import io.rangeview.query.ddl.ViewAggregates;
 import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.IndexDefinition;
@@ -50,13 +51,24 @@ final class CreateStatements {
         ViewDefinition definition = Objects.requireNonNull(view.view());
         Table baseTable = Objects.requireNonNull(schema.findTable(definition.baseTableId()));
         return "CREATE MATERIALIZED VIEW " + formatQualifiedName(view.keyspace(), view.name()) + " AS"
-                + INDENT + "SELECT " + (definition.includesAllColumns() ? "*" : formatNames(view.getColumns()))
+                + INDENT + "SELECT " + formatSelectors(view, baseTable)
                 + INDENT + "FROM " + formatQualifiedName(baseTable.keyspace(), baseTable.name())
                 + (definition.filters().isEmpty()
                         ? ""
                         : INDENT + "WHERE " + ViewFilterText.formatStoredFilters(definition, schema))
+                + (view.isAggregateView() ? INDENT + "GROUP BY " + formatNames(view.getPrimaryKey()) : "")
                 + INDENT + formatPrimaryKey(view)
                 + formatOptions(view, INDENT) + ";";
+    }
+
+    private static String formatSelectors(Table view, Table baseTable) {
+        if (!view.isAggregateView()) {
+            return Objects.requireNonNull(view.view()).includesAllColumns() ? "*" : formatNames(view.getColumns());
+        }
+        StringJoiner selectors = new StringJoiner(", ").add(formatNames(view.getPrimaryKey()));
+        ViewAggregates.formatAggregates(view, baseTable)
+                .forEach((name, call) -> selectors.add(call + " AS " + formatName(name)));
+        return selectors.toString();
     }
 
     static String formatIndex(IndexDefinition index, Table baseTable) {

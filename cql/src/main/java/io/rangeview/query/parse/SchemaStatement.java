@@ -64,13 +64,18 @@ public sealed interface SchemaStatement extends Statement {
             TableOptions options)
             implements TableStatement {}
 
-    /** @param columnNames empty for {@code *} */
+    /**
+     * @param columnNames with {@code aggregates}, empty for {@code *}
+     * @param aggregates the selectors that are function calls
+     */
     record CreateView(
             TableName table,
             boolean isConditional,
             TableName baseTable,
             List<String> columnNames,
+            List<Statement.Selector> aggregates,
             List<Relation> relations,
+            List<String> groupBy,
             PrimaryKey primaryKey,
             TableOptions options)
             implements TableStatement {}

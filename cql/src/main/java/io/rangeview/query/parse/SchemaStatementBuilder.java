@@ -106,13 +106,25 @@ final class SchemaStatementBuilder {
         CqlParser.SelectContext select = context.select();
         checkViewClauses(select);
         List<String> columnNames = new ArrayList<>();
+        List<Statement.Selector> aggregates = new ArrayList<>();
         for (CqlParser.SelectorContext selector : select.selector()) {
             Expression expression = expressions.buildExpression(selector.expression());
-            if (selector.AS() != null || !(expression instanceof Expression.ColumnName column)) {
+            if (expression instanceof Expression.FunctionCall) {
+                aggregates.add(new Statement.Selector(
+                        expression, selector.AS() == null ? null : buildIdentifier(selector.identifier())));
+            } else if (selector.AS() == null && expression instanceof Expression.ColumnName column) {
+                columnNames.add(column.name());
+            } else {
                 throw createInvalid(
-                        "a materialized view can select only columns, without aliases, functions or aggregates");
+                        "a materialized view can select only columns, without aliases, and the aggregates count and sum");
             }
-            columnNames.add(column.name());
+        }
+        List<String> groupBy = new ArrayList<>();
+        for (Expression expression : expressions.buildExpressions(select.groupBy)) {
+            if (!(expression instanceof Expression.ColumnName column)) {
+                throw createInvalid("a materialized view can group only by columns");
+            }
+            groupBy.add(column.name());
         }
         List<Relation> relations = RelationBuilder.buildWhere(select.where(), expressions);
         if (expressions.getMarkerCount() > 0) {
@@ -125,20 +137,19 @@ final class SchemaStatementBuilder {
                 context.ifNotExists() != null,
                 baseTable,
                 columnNames,
+                aggregates,
                 relations,
+                groupBy,
                 buildPrimaryKey(context.primaryKey()),
                 buildTableOptions(context.tableOptions()));
     }
 
-    /** A view has one row for each matching base row, in the order of its key. */
+    /** A view has one row for each matching base row or group, in the order of its key. */
     private static void checkViewClauses(CqlParser.SelectContext select) {
         if (select.tableFunction != null) {
             throw createUnsupported("a materialized view of a change stream");
         }
-        if (select.GROUP() != null) {
-            throw createUnsupported(
-                    "GROUP BY in a materialized view; key the view by those columns, and group when reading it");
-        }
+
         if (select.ORDER() != null) {
             throw createUnsupported("ORDER BY in a materialized view; use WITH CLUSTERING ORDER BY");
         }

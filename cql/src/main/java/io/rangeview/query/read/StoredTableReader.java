@@ -130,7 +130,12 @@ record StoredTableReader(CompiledSelect select) {
         // The pages of an IN hash all their keys, which DISTINCT would skip.
         boolean pagesInCut = cutScanner.isTokenScan() || (!select.isDistinct && !isReversed);
         boolean sharesCut = SharedCutPager.isPartOfScan(cutScanner);
-        if (sharesCut && state == null) {
+        if (select.table.isAggregateView()) {
+            // A group never moves, so a page needs no cursor. But base rows move between the groups of one page.
+            scannedPage = cutScanner.isRequired()
+                    ? cutScanner.scanCut(rangeScanner)
+                    : rangeScanner.apply(new PageSnapshots(execution.database()));
+        } else if (sharesCut && state == null) {
             scannedPage = new SharedCutPager(cutScanner, rangeScanner)
                     .readFirstPage(() -> new CutPager(cutScanner, new ScanPosition(0, ranges.getFirst()), rangeScanner)
                             .readFirstPage());

@@ -7,6 +7,7 @@ import io.rangeview.query.api.VirtualTable;
 import io.rangeview.query.ddl.IndexChanges;
 import io.rangeview.query.ddl.RecordedOption;
 import io.rangeview.query.ddl.TableOptions;
+import io.rangeview.query.ddl.ViewAggregates;
 import io.rangeview.query.ddl.ViewFilterText;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.IndexDefinition;
@@ -63,6 +64,7 @@ final class SchemaTables {
                         "text", "base_table_name", "where_clause", TableOptions.MAX_STALENESS, TableOptions.LARGE_CELLS)
                 .addRegular("int", TableOptions.BUCKETS)
                 .addRegular("boolean", "include_all_columns")
+                .addRegular(TEXT_MAP, "aggregates")
                 .buildTable(this::readViewRows));
         tables.add(defineTable("indexes")
                 .addClustering("text", "table_name", "index_name")
@@ -174,8 +176,11 @@ final class SchemaTables {
             ViewDefinition view = table.view();
             if (view != null) {
                 Table baseTable = Objects.requireNonNull(schema.findTable(view.baseTableId()));
-                rows.add(describeRelation(metadata, table)
-                        .putText("view_name", table.name())
+                SystemRow row = describeRelation(metadata, table);
+                if (table.isAggregateView()) {
+                    row.putTextMap("aggregates", ViewAggregates.formatAggregates(table, baseTable));
+                }
+                rows.add(row.putText("view_name", table.name())
                         .putUuid("base_table_id", computeTableUuid(metadata, baseTable))
                         .putText("base_table_name", baseTable.name())
                         .putBoolean("include_all_columns", view.includesAllColumns())

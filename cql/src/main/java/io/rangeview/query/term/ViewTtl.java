@@ -42,6 +42,9 @@ record ViewTtl(Table view, List<Condition> conditions, Term rowTtl) implements T
                 .findAny()
                 .orElseThrow(() -> QueryException.createUndefined(
                         table.getQualifiedName() + " has no materialized view " + viewName));
+        if (view.isAggregateView()) {
+            throw QueryException.createInvalid("view " + viewName + " has GROUP BY, so it has no row for a base row");
+        }
         List<ColumnFilter> filters = new ArrayList<>(requireNonNull(view.view()).filters());
         view.getPrimaryKey()
                 .forEach(key -> filters.add(new ColumnFilter(key.id(), key.type(), Operator.IS_NOT_NULL, List.of())));
