@@ -29,6 +29,16 @@ final class EquivalentValueTest {
     }
 
     @Test
+    void readOfAWholeViewKeyReturnsEachEquivalentRow() {
+        createView("price IS NOT NULL");
+
+        assertThat(fixture.selectValues("SELECT number FROM by_depot WHERE depot = 1 AND price = 2"))
+                .containsExactly(3);
+        assertThat(fixture.selectValues("SELECT number FROM by_depot WHERE depot = 1 AND price = 1.0"))
+                .containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
     void viewFilterSelectsTheSamePartitionAsABaseRead() {
         createView("price = 1.0");
 

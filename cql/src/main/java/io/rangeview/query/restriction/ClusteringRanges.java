@@ -6,6 +6,7 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ final class ClusteringRanges {
             Table table, byte[] partitionPrefix, List<byte[]> prefix, Slice slice, Scope scope) {
         byte[] prefixKey = RowKeys.encodeRowKey(table, partitionPrefix, prefix);
         if (prefix.size() == table.clusteringKey().size()) {
-            return KeyRange.ofKey(prefixKey);
+            return mayHaveKeySuffix(table) ? KeyRange.ofPrefix(prefixKey) : KeyRange.ofKey(prefixKey);
         }
         KeyRange keys = KeyRange.ofPrefix(prefixKey);
         for (int side = 0; side < 2; side++) {
@@ -147,5 +148,13 @@ final class ClusteringRanges {
         encodedByteCount += byteCount;
         QueryLimits.checkLimit(
                 "the size of the selected keys in bytes", encodedByteCount, QueryLimits.MAX_TOTAL_KEY_BYTES);
+    }
+
+    /** Returns whether a stored key may continue after its last clustering value, as in a partial row or by {@link ViewFunction#needsKeySuffix}. */
+    private static boolean mayHaveKeySuffix(Table table) {
+        return table.isView()
+                && (table.isAggregateView()
+                        || table.getPrimaryKey().stream()
+                                .anyMatch(column -> column.type().hasEquivalentValues()));
     }
 }
