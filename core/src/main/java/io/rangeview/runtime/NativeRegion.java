@@ -16,11 +16,17 @@ public final class NativeRegion implements AutoCloseable {
     /** A multiple of the page sizes of x86-64 and ARM64. */
     private static final long PAGE_BYTES = 64 << 10;
 
-    private final Arena arena = Arena.ofShared();
+    private final Arena arena;
     private final MemorySegment memory;
 
-    @SuppressWarnings("restricted")
     public NativeRegion(long byteCount) {
+        this(byteCount, Arena.ofShared());
+    }
+
+    /** The memory lives as long as {@code arena}. */
+    @SuppressWarnings("restricted")
+    public NativeRegion(long byteCount, Arena arena) {
+        this.arena = arena;
         var address = (MemorySegment) callFunction(
                 "calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG), 1L, Math.max(1, byteCount));
         if (address.address() == 0) {

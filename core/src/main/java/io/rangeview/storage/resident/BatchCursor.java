@@ -18,7 +18,7 @@ abstract class BatchCursor {
     protected byte[] batchEnd;
     protected int recordCount;
 
-    private final ByteSlice comparedKey = new ByteSlice(Attachment.NO_BYTES);
+    private final ByteSlice comparedKey = new ByteSlice(RecordFormat.NO_BYTES);
     private int passedCount;
 
     BatchCursor(Scan scan) {

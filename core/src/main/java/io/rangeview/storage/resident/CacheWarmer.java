@@ -46,7 +46,7 @@ final class CacheWarmer {
     private boolean isScanning;
     private long nextScanMissCount = MIN_MISS_COUNT;
     private long evictionCount;
-    private byte[] nextKey = Attachment.NO_BYTES;
+    private byte[] nextKey = RecordFormat.NO_BYTES;
     private long scannedBytes;
 
     /** The tasks of {@code executor} block on the disk. */
@@ -121,7 +121,7 @@ final class CacheWarmer {
             byte[] lastKey = recording == null ? key : recording.keys().end();
             scannedBytes +=
                     recording == null ? MAX_LOAD_BYTES : recording.rows().getByteCount();
-            nextKey = key == null || lastKey == null ? Attachment.NO_BYTES : KeyRange.getSuccessor(lastKey);
+            nextKey = key == null || lastKey == null ? RecordFormat.NO_BYTES : KeyRange.getSuccessor(lastKey);
             return key != null;
         }
     }

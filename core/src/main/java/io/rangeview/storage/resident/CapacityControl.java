@@ -39,12 +39,12 @@ final class CapacityControl {
         long capacityBytes = pool.getCapacityBytes();
         if (spareBytes < 0 && capacityBytes > minBytes) {
             // The pages that an earlier step has given up may not be released yet.
-            long touchedBytes = pool.getTouchedBytes();
-            pool.setCapacityBytes(Math.clamp(touchedBytes + spareBytes - stepBytes, minBytes, capacityBytes));
+            long newBytes = capacityBytes - getUntouchedBytes() + spareBytes - stepBytes;
+            pool.setCapacityBytes(Math.clamp(newBytes, minBytes, capacityBytes));
             adjustmentsUntilGrowth = ADJUSTMENTS_BETWEEN_SHRINK_AND_GROWTH;
         } else if (adjustmentsUntilGrowth > 0) {
             adjustmentsUntilGrowth--;
-        } else if (needsMoreMemory() && spareBytes >= 2 * stepBytes + capacityBytes - pool.getTouchedBytes()) {
+        } else if (needsMoreMemory() && spareBytes >= 2 * stepBytes + getUntouchedBytes()) {
             pool.setCapacityBytes(capacityBytes + stepBytes);
         } else if (needsMoreMemory() && --adjustmentsUntilTrim < 0) {
             NativeRegion.trimAllocator();
@@ -55,7 +55,14 @@ final class CapacityControl {
 
     /** It grows ahead of the pressure, so that rows are not compressed or evicted while memory is spare. */
     private boolean needsMoreMemory() {
-        long capacityBytes = pool.getCapacityBytes();
-        return capacityBytes + stepBytes <= maxBytes && pool.getUsedBytes() >= capacityBytes - capacityBytes / 16;
+        int capacityPageCount = pool.getAllocator().getCapacityPageCount();
+        return pool.getCapacityBytes() + stepBytes <= maxBytes
+                && pool.getAllocator().getUsedPageCount() >= capacityPageCount - capacityPageCount / 16;
+    }
+
+    /** Returns the capacity of all pools minus the pages that take physical memory. */
+    private long getUntouchedBytes() {
+        PageAllocator allocator = pool.getAllocator();
+        return (long) (allocator.getCapacityPageCount() - allocator.getTouchedPageCount()) * pool.getPageBytes();
     }
 }

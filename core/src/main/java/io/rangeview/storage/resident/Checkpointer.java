@@ -225,12 +225,12 @@ final class Checkpointer {
         }
     }
 
-    /** Makes the records of a checkpoint evictable, once. Large values leave the heap before the next period can start. */
+    /** Makes the records of a checkpoint evictable, once. Large values are freed before the next period can start. */
     private void releaseRecords(Pin pin) {
         if (memory.getState().tier().evictableEpoch() < pin.epoch()) {
             memory.epochs().completeCheckpoint(pin);
             ThreadPriority.runInForeground(() -> memory.changeLeaves(() -> {
-                evictor.releaseAttachments();
+                
                 evictor.sweepWrittenRecords();
                 memory.epochs().removeEvictableRangeDeletions();
             }));

@@ -35,7 +35,7 @@ final class Evictor {
     private final LongAdder evictionCount = new LongAdder();
     private volatile long lastEvictionFlushNumber = -1;
     private int handTreeIndex;
-    private byte[] handKey = Attachment.NO_BYTES;
+    private byte[] handKey = RecordFormat.NO_BYTES;
 
     /** No leaf has garbage of this epoch or an older one. Only the checkpoints use it. */
     private long sweptEpoch;
@@ -58,7 +58,7 @@ final class Evictor {
             return true;
         }
         reorganizeLeaf(tree, leaf, key, requiredBytes);
-        tree.unlatchLeaf(leaf);
+        leaf.unlatch();
         return false;
     }
 
@@ -86,31 +86,23 @@ final class Evictor {
         for (int step = 0; step < maxStepCount && pool.lacksReserve(); step += MIN_STEPS_PER_GROWTH) {
             advanceHand(MIN_STEPS_PER_GROWTH);
         }
-        int pageLimit = pool.tryStartShrinking();
-        if (pageLimit >= 0) {
-            for (LeafTree tree : memory.trees()) {
-                tree.changeLeaves(KeyRanges.ALL_KEYS, leaf -> {
-                    if (leaf.getPageIndex() >= pageLimit) {
-                        tree.compactLeaf(leaf);
+        PageAllocator allocator = pool.getAllocator();
+        int pageLimit = allocator.releaseSurplusPages();
+        if (pageLimit != PageAllocator.NO_LIMIT) {
+            // The other pages are freed by checkpoints, evictions and the ends of snapshots.
+            for (int pageIndex = allocator.getTouchedPageCount() - 1; pageIndex >= pageLimit; pageIndex--) {
+                Leaf leaf = allocator.findLeaf(pageIndex);
+                if (leaf != null && leaf.tryLatch()) {
+                    if (leaf.getPageIndex() == pageIndex && leaf.getTree().getPool().equals(pool)) {
+                        leaf.movePage();
                     }
-                });
+                    leaf.unlatch();
+                }
             }
-            pool.finishShrinking();
+            allocator.releaseSurplusPages();
         }
     }
 
-    /** Drops the old versions that no snapshot uses, and the external records that must not stay on the heap. */
-    void releaseAttachments() {
-        for (LeafTree tree : memory.trees()) {
-            for (int remainingCount = tree.countQueuedLeaves(); remainingCount > 0; remainingCount--) {
-                Leaf leaf = tree.latchQueuedLeaf();
-                if (leaf != null) {
-                    releaseAttachments(tree, leaf, memory.getState());
-                    tree.unlatchLeaf(leaf);
-                }
-            }
-        }
-    }
 
     /** Drops the written records that a checkpoint has made evictable, and that nobody is likely to read. */
     void sweepWrittenRecords() {
@@ -150,20 +142,28 @@ final class Evictor {
 
     /** Evicts a record of the latched {@code leaf}, unless a reader needs one of its versions. {@code state} is from after the latch. */
     static boolean tryEvictRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+        return tryEvictRecord(tree, leaf, index, state, false);
+    }
+
+    /** @param keepsUsedDeletion whether a deletion within a gap stays while its old versions save a snapshot a read of its tier */
+    private static boolean tryEvictRecord(LeafTree tree, Leaf leaf, int index, StoreState state, boolean keepsUsedDeletion) {
         long tag = leaf.getTag(index);
-        Attachment attachment = leaf.getAttachment(index);
-        OldVersion oldVersions = attachment == null ? null : attachment.oldVersions();
-        if (!(Tags.hasFlag(tag, Tags.CACHED) || state.isEvictable(Tags.getEpoch(tag)))
-                || OldVersion.isAnyRequired(oldVersions, state)) {
+        if (!(Tags.hasFlag(tag, Tags.CACHED) || state.isEvictable(Tags.getEpoch(tag)))) {
             return false;
         }
-        if (isDeletionWithinGap(leaf, index, tag) && oldVersions == null) {
+        VersionLog.Use use = state.mayUseOldVersions(tag)
+                ? tree.getVersions().findUse(new ByteSlice(leaf.getKey(index)), state)
+                : VersionLog.Use.NONE;
+        boolean isWithinGap = isDeletionWithinGap(leaf, index, tag);
+        if (use == VersionLog.Use.REQUIRED || (use == VersionLog.Use.OPTIONAL && isWithinGap && keepsUsedDeletion)) {
+            return false;
+        }
+        if (isWithinGap) {
             leaf.raiseGapEpoch(Tags.getEpoch(tag));
         } else {
             leaf.setGapBefore(index, false);
         }
-        tree.setAttachment(leaf, index, null);
-        leaf.removeSlot(index);
+        leaf.removeRecord(index);
         return true;
     }
 
@@ -223,7 +223,7 @@ final class Evictor {
     private static void dropGarbage(LeafTree tree, Leaf leaf, int keptIndex, StoreState state) {
         for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
             if (index != keptIndex && isGarbage(tree, leaf, index)) {
-                tryEvictRecord(tree, leaf, index, state);
+ tryEvictRecord(tree, leaf, index, state, true);
             }
         }
     }
@@ -234,7 +234,7 @@ final class Evictor {
             return true;
         }
         if (isDeletionWithinGap(leaf, index, tag)) {
-            return leaf.getAttachment(index) == null;
+            return true;
         }
         boolean isWritten = !Tags.hasFlag(tag, Tags.CACHED);
         boolean isUnread = tree.getPolicy() == CachePolicy.BY_SCAN && Tags.getUseCount(tag) == 0;
@@ -250,28 +250,6 @@ final class Evictor {
         return !Tags.hasFlag(tag, Tags.GAP) && !leaf.hasGapBefore(index);
     }
 
-    private void releaseAttachments(LeafTree tree, Leaf leaf, StoreState state) {
-        boolean hasAttachments = false;
-        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
-            Attachment attachment = leaf.getAttachment(index);
-            if (attachment == null) {
-                continue;
-            }
-            boolean isSurplus = attachment.key() != null
-                    && (tree.getPolicy() == CachePolicy.NONE
-                            || tree.getExternalBytes() > memory.maxExternalBytes() / 2);
-            if (!isSurplus || !tryEvictRecord(tree, leaf, index, state)) {
-                if (OldVersion.isAnyUnused(attachment.oldVersions(), state)) {
-                    OldVersion versions = OldVersion.pruneVersions(attachment.oldVersions(), state);
-                    tree.setAttachment(leaf, index, Attachment.withOldVersions(attachment, versions));
-                }
-                hasAttachments |= leaf.getAttachment(index) != null;
-            }
-        }
-        if (!hasAttachments) {
-            leaf.clearAttachments();
-        }
-    }
 
     private void advanceHand(long maxStepCount) {
         if (handLock.tryLock()) {
@@ -297,17 +275,17 @@ final class Evictor {
             leaf.setTag(index, Tags.withUseCount(tag, Math.max(0, useCount - 1)));
             boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
             if (isGarbage(tree, leaf, index)) {
-                tryEvictRecord(tree, leaf, index, state);
+ tryEvictRecord(tree, leaf, index, state, useCount > 0);
             } else if (useCount == 0 && !hasShrunk) {
                 evictUnusedRecord(tree, leaf, index, state);
             }
         }
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
-        tree.unlatchLeaf(leaf);
+        leaf.unlatch();
         int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
         tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
-        handKey = Objects.requireNonNullElse(highKey, Attachment.NO_BYTES);
+        handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }
 
@@ -316,18 +294,17 @@ final class Evictor {
         long tag = leaf.getTag(index);
         if (Tags.getDictionaryId(tag) != Tags.NO_DICTIONARY
                 || leaf.getCapacity(index) < MIN_COMPRESSED_BYTES
-                || Tags.hasFlag(tag, Tags.DELETION)
-                || !(Tags.hasFlag(tag, Tags.CACHED)
+                || Tags.hasFlag(tag, Tags.DELETION | Tags.EXTERNAL) || !(Tags.hasFlag(tag, Tags.CACHED)
                         || Tags.getEpoch(tag) <= state.tier().evictableEpoch())
                 || tree.getFamily() != Family.ROWS
                 || tree.getPolicy() != CachePolicy.BY_KEY
                 || !memory.compressor().acceptsValues()) {
             return false;
         }
-        var key = new ByteSlice(Attachment.NO_BYTES);
-        var value = new ByteSlice(Attachment.NO_BYTES);
-        int dictionaryId =
-                leaf.tryCopyRecord(index, key, value) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
+        byte[] record = RecordFormat.copyRecord(leaf.getRecordAddress(index));
+        ByteSlice key = RecordFormat.getStoredKey(record, 0, new ByteSlice());
+        ByteSlice value = RecordFormat.getStoredValue(record, 0, new ByteSlice());
+        int dictionaryId = RecordFormat.isIntact(record, 0) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
         long newTag = Tags.withDictionaryId(tag, dictionaryId);
         leaf.setTag(index, newTag);
         if (!Tags.isCompressed(newTag)) {

@@ -2,32 +2,9 @@ package io.rangeview.storage.resident;
 
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.Scan;
-import io.rangeview.storage.WriteSet;
 
 /** The records and deletions of one family that a narrowed snapshot sees and its tier lacks, in key order. Thread-safe. */
 interface Excerpt extends AutoCloseable {
-    /** Nobody changes {@code records}. */
-    record HeapExcerpt(WriteSet records) implements Excerpt {
-        @Override
-        public int getRecordCount() {
-            return records.getOperationCount();
-        }
-
-        @Override
-        public ByteSlice getKey(int index, ByteSlice key) {
-            return records.getKey(index, key);
-        }
-
-        @Override
-        public boolean isDeletion(int index) {
-            return records.getKind(index) == WriteSet.Kind.DELETE;
-        }
-
-        @Override
-        public ByteSlice getValue(int index, ByteSlice value) {
-            return records.getValue(index, value);
-        }
-    }
 
     int getRecordCount();
 

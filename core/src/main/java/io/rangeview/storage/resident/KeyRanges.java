@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 
 /** Sets of keys. */
 final class KeyRanges {
-    static final KeyRange ALL_KEYS = new KeyRange(Attachment.NO_BYTES, RangeBounds.getEndOfKeys());
+    static final KeyRange ALL_KEYS = new KeyRange(RecordFormat.NO_BYTES, RangeBounds.getEndOfKeys());
 
     private KeyRanges() {}
 

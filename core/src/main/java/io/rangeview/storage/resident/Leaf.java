@@ -1,15 +1,8 @@
 package io.rangeview.storage.resident;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The resident records with keys in {@code [lowKey, highKey)}, sorted in one page. Slots grow from the page's start, and records from its end:
  *
  * <pre>
- * slot     head (4 bytes), record offset (2), record capacity or 0 if it is external (2), {@linkplain Tags tag} (8)
+ * slot     head (4 bytes), record offset (2), record capacity (2), {@linkplain Tags tag} (8)
  * record   see {@link RecordFormat}
  * </pre>
  *
@@ -29,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Leaf extends LeafLatch {
     static final int SLOT_BYTES = 16;
 
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-    private static final ValueLayout.OfLong HEADER = BIG_ENDIAN_LONG;
     private static final int RECORD_OFFSET = 4;
     private static final int CAPACITY_OFFSET = 6;
     private static final int TAG_OFFSET = 8;
@@ -42,16 +33,15 @@ final class Leaf extends LeafLatch {
     private static final int MAX_PREFETCHED_BYTES = 512;
     private static final int TYPICAL_KEY_END = 40;
 
-    private MemorySegment memory = MemorySegment.NULL;
-    private int pageOffset;
+    private final LeafTree tree;
+    private long address;
     private int pageIndex;
     private int recordCount;
     private int firstRecordOffset;
     private int usedBytes;
     private int prefixLength;
-    private byte[] lowKey = Attachment.NO_BYTES;
+    private byte[] lowKey = RecordFormat.NO_BYTES;
     private byte @Nullable [] highKey;
-    private @Nullable Attachment @Nullable [] attachments;
     private boolean hasLeadingGap;
     private long gapEpoch;
     private long maxEpoch;
@@ -62,36 +52,58 @@ final class Leaf extends LeafLatch {
     @Nullable
     Leaf nextLeaf;
 
-    boolean isQueuedForCleanup;
     short lastInsertIndex;
     int replacedRowCount;
 
-    /** Gives the leaf a new, empty page and new bounds. The caller must have freed or {@linkplain #detachPage detached} the old page. */
-    void resetPage(PagePool pool, byte[] newLowKey, byte @Nullable [] newHighKey) {
-        pageIndex = pool.allocatePage();
-        memory = pool.getChunk(pageIndex);
-        pageOffset = pool.getOffset(pageIndex);
-        recordCount = 0;
-        firstRecordOffset = pool.getPageBytes();
-        usedBytes = 0;
-        attachments = null;
-        lowKey = newLowKey;
-        highKey = newHighKey;
-        prefixLength = newHighKey == null ? 0 : Math.max(0, Arrays.mismatch(newLowKey, newHighKey));
+    /** Allocates the page of an empty leaf. */
+    Leaf(LeafTree tree, byte[] lowKey, byte @Nullable [] highKey) {
+        this.tree = tree;
+        allocatePage();
+        clearRecords(lowKey, highKey);
     }
 
-    /** Returns an unpublished leaf that takes over the page and its records. */
-    Leaf detachPage() {
+    /** Removes all records, without releasing their overflow records, and sets new bounds. */
+    void clearRecords(byte[] newLowKey, byte @Nullable [] newHighKey) {
+        recordCount = 0;
+        firstRecordOffset = tree.getPool().getPageBytes();
+        usedBytes = 0;
+        // An unchanged reference is not stored, which would cost the garbage collector a card scan.
+        if (lowKey != newLowKey || highKey != newHighKey) {
+            lowKey = newLowKey;
+            highKey = newHighKey;
+            prefixLength = newHighKey == null ? 0 : Math.max(0, Arrays.mismatch(newLowKey, newHighKey));
+        }
+    }
+
+    /** Lets {@link PageAllocator#findLeaf} find this leaf. */
+    void registerPage() {
+        tree.getPool().getAllocator().setLeaf(pageIndex, this);
+    }
+
+    void freePage() {
+        PageAllocator allocator = tree.getPool().getAllocator();
+        if (allocator.findLeaf(pageIndex) != null) {
+            allocator.setLeaf(pageIndex, null);
+        }
+        tree.getPool().freePage(pageIndex);
+    }
+
+    /** Moves the records to the page that the allocator prefers. */
+    void movePage() {
+        Leaf copy = copyLeaf();
+        freePage();
+        pageIndex = copy.pageIndex;
+        address = copy.address;
+        registerPage();
+    }
+
+    /** Returns an unpublished copy, whose page the caller frees. A leaf keeps its own page while it is rebuilt from the copy. */
+    Leaf copyLeaf() {
         foldUseMask();
-        var copy = new Leaf();
-        copy.memory = memory;
-        copy.pageOffset = pageOffset;
-        copy.pageIndex = pageIndex;
+        var copy = new Leaf(tree, lowKey, highKey);
+        NativeMemory.copyBytes(address, copy.address, recordCount * SLOT_BYTES);
+        NativeMemory.copyBytes(address + firstRecordOffset, copy.address + firstRecordOffset, copy.firstRecordOffset - firstRecordOffset);
         copy.recordCount = recordCount;
-        copy.prefixLength = prefixLength;
-        copy.lowKey = lowKey;
-        copy.highKey = highKey;
-        copy.attachments = attachments;
         copy.hasLeadingGap = hasLeadingGap;
         copy.gapEpoch = gapEpoch;
         copy.maxEpoch = maxEpoch;
@@ -104,34 +116,27 @@ final class Leaf extends LeafLatch {
         maxEpoch = Math.max(maxEpoch, source.maxEpoch);
         int firstIndex = recordCount;
         recordCount += endIndex - startIndex;
-        MemorySegment.copy(
-                source.memory,
-                source.getSlot(startIndex),
-                memory,
-                getSlot(firstIndex),
-                (long) (endIndex - startIndex) * SLOT_BYTES);
+        NativeMemory.copyBytes(source.getSlot(startIndex), getSlot(firstIndex), (endIndex - startIndex) * SLOT_BYTES);
         // Records that are adjacent in the source are copied together.
         int runOffset = 0;
         int runBytes = 0;
         for (int index = firstIndex; index < recordCount; index++) {
             int capacity = getCapacity(index);
             int sourceOffset = getRecordOffset(index);
-            if (capacity > 0 && sourceOffset + capacity != runOffset) {
+            if (sourceOffset + capacity != runOffset) {
                 copyRun(source, runOffset, runBytes);
                 runBytes = 0;
             }
-            runOffset = capacity > 0 ? sourceOffset : runOffset;
+            runOffset = sourceOffset;
             runBytes += capacity;
             firstRecordOffset -= capacity;
             usedBytes += SLOT_BYTES + capacity;
-            memory.set(JAVA_CHAR_UNALIGNED, getSlot(index) + RECORD_OFFSET, (char) firstRecordOffset);
+            NativeMemory.setChar(getSlot(index) + RECORD_OFFSET, firstRecordOffset);
         }
         copyRun(source, runOffset, runBytes);
-        for (int index = firstIndex; index < recordCount && source.attachments != null; index++) {
-            setAttachment(index, source.getAttachment(startIndex + index - firstIndex));
-        }
+        
         for (int index = firstIndex; index < recordCount && prefixLength != source.prefixLength; index++) {
-            memory.set(JAVA_INT_UNALIGNED, getSlot(index), computeStoredHead(index));
+            NativeMemory.setInt(getSlot(index), computeStoredHead(index));
         }
     }
 
@@ -211,11 +216,10 @@ final class Leaf extends LeafLatch {
                     : prefetchBytes(
                             getRecordOffset(startIndex), Math.min(getCapacity(startIndex), MAX_PREFETCHED_BYTES));
         }
-        MemorySegment page = memory;
         long sum = 0;
         for (int pivot = 1; pivot <= Prefetch.PIVOT_COUNT; pivot++) {
-            long offset = (long) pageOffset + getRecordOffset(Prefetch.getPivotIndex(startIndex, endIndex, pivot));
-            sum += page.get(JAVA_BYTE, offset) + page.get(JAVA_BYTE, offset + TYPICAL_KEY_END);
+            long recordAddress = getRecordAddress(Prefetch.getPivotIndex(startIndex, endIndex, pivot));
+            sum += NativeMemory.getByte(recordAddress) + NativeMemory.getByte(recordAddress + TYPICAL_KEY_END);
         }
         return sum;
     }
@@ -227,11 +231,11 @@ final class Leaf extends LeafLatch {
     }
 
     long getTag(int index) {
-        return memory.get(JAVA_LONG_UNALIGNED, getSlot(index) + TAG_OFFSET);
+        return NativeMemory.getLong(getSlot(index) + TAG_OFFSET);
     }
 
     void setTag(int index, long tag) {
-        memory.set(JAVA_LONG_UNALIGNED, getSlot(index) + TAG_OFFSET, tag);
+        NativeMemory.setLong(getSlot(index) + TAG_OFFSET, tag);
     }
 
     /** Returns the {@link Tags#GAP} flag for the keys just below the record at {@code index}, which may be the record count. */
@@ -266,135 +270,86 @@ final class Leaf extends LeafLatch {
         maxEpoch = Math.max(maxEpoch, epoch);
     }
 
-    /** Returns the bytes that the record has in the page, which are 0 if it is external. */
+    /** Returns the bytes that the record has in the page. */
     int getCapacity(int index) {
-        return memory.get(JAVA_CHAR_UNALIGNED, getSlot(index) + CAPACITY_OFFSET);
+        return NativeMemory.getChar(getSlot(index) + CAPACITY_OFFSET);
     }
 
     int getRecordOffset(int index) {
-        return memory.get(JAVA_CHAR_UNALIGNED, getSlot(index) + RECORD_OFFSET);
+        return NativeMemory.getChar(getSlot(index) + RECORD_OFFSET);
     }
 
-    /** Returns the {@link RecordFormat} header of a record that is not external. */
-    long getHeader(int index) {
-        return memory.get(HEADER, (long) pageOffset + getRecordOffset(index));
+    long getRecordAddress(int index) {
+        return address + getRecordOffset(index);
     }
 
     /** Copies {@code byteCount} bytes from {@code offset} in the page. */
     void copyBytes(int offset, byte[] target, int targetOffset, int byteCount) {
-        MemorySegment.copy(memory, JAVA_BYTE, (long) pageOffset + offset, target, targetOffset, byteCount);
+        NativeMemory.readBytes(address + offset, target, targetOffset, byteCount);
     }
 
-    /** Returns the key of a record in an array that nobody may change. */
+    /** Returns a copy of a record's key. It needs the latch. */
     byte[] getKey(int index) {
-        byte[] externalKey = findExternalKey(index);
-        if (externalKey != null) {
-            return externalKey;
-        }
-        byte[] key = new byte[RecordFormat.getKeyLength(getHeader(index))];
-        copyBytes(getRecordOffset(index) + RecordFormat.HEADER_BYTES, key, 0, key.length);
-        return key;
+        return getKeyPrefix(index, Integer.MAX_VALUE);
     }
 
-    /** Makes the slices refer to a copy of a record that is not external, and returns whether its checksum matches. */
-    boolean tryCopyRecord(int index, ByteSlice key, ByteSlice storedValue) {
-        long header = getHeader(index);
-        int keyLength = RecordFormat.getKeyLength(header);
-        byte[] bytes = new byte[keyLength + RecordFormat.getValueLength(header)];
-        copyBytes(getRecordOffset(index) + RecordFormat.HEADER_BYTES, bytes, 0, bytes.length);
-        key.setBytes(bytes, 0, keyLength);
-        storedValue.setBytes(bytes, keyLength, bytes.length - keyLength);
-        return RecordFormat.isIntact(header, bytes, 0);
-    }
 
-    @Nullable
-    Attachment getAttachment(int index) {
-        @Nullable Attachment[] array = attachments;
-        return array == null || index >= array.length ? null : array[index];
-    }
 
-    void setAttachment(int index, @Nullable Attachment attachment) {
-        @Nullable Attachment[] array = attachments;
-        if (array == null || index >= array.length) {
-            if (attachment == null) {
-                return;
-            }
-            int length = recordCount + recordCount / 2 + 1;
-            array = array == null ? new Attachment[length] : Arrays.copyOf(array, length);
-            attachments = array;
-        }
-        array[index] = attachment;
-    }
 
-    /** Returns false only if no record has an attachment. */
-    boolean mayHaveAttachments() {
-        return attachments != null;
-    }
 
-    /** No record may have an attachment. */
-    void clearAttachments() {
-        attachments = null;
-    }
 
     /** Adds a slot without a record. The page must have {@link #SLOT_BYTES} free, and the caller sets the tag and the record. */
     void insertSlot(int index, ByteSlice key) {
         foldUseMask();
         long slot = getSlot(index);
-        MemorySegment.copy(memory, slot, memory, slot + SLOT_BYTES, (long) (recordCount - index) * SLOT_BYTES);
-        int head = computeHead(key.getArray(), key.getOffset() + prefixLength, key.getLength() - prefixLength);
-        memory.set(JAVA_INT_UNALIGNED, slot, head);
-        memory.set(JAVA_INT_UNALIGNED, slot + RECORD_OFFSET, 0);
+        if (index < recordCount) {
+            NativeMemory.copyBytes(slot, slot + SLOT_BYTES, (recordCount - index) * SLOT_BYTES);
+        }
+        NativeMemory.setInt(slot, computeHead(key.getArray(), key.getOffset() + prefixLength, key.getLength() - prefixLength));
+        NativeMemory.setInt(slot + RECORD_OFFSET, 0);
         recordCount++;
         usedBytes += SLOT_BYTES;
         lastInsertIndex = (short) index;
-        @Nullable Attachment[] array = attachments;
-        if (array != null) {
-            array = array.length < recordCount ? Arrays.copyOf(array, recordCount + recordCount / 2) : array;
-            System.arraycopy(array, index, array, index + 1, recordCount - 1 - index);
-            array[index] = null;
-            attachments = array;
-        }
     }
 
-    /** Removes a record. The caller adjusts the gap flag before it. */
-    void removeSlot(int index) {
+    /** Removes a record, and releases its overflow record. The caller adjusts the gap flag before it. */
+    void removeRecord(int index) {
         foldUseMask();
+        releaseOverflowRecord(index);
         usedBytes -= SLOT_BYTES + getCapacity(index);
         recordCount--;
-        long slot = getSlot(index);
-        MemorySegment.copy(memory, slot + SLOT_BYTES, memory, slot, (long) (recordCount - index) * SLOT_BYTES);
-        @Nullable Attachment[] array = attachments;
-        if (array != null && index < array.length) {
-            System.arraycopy(array, index + 1, array, index, array.length - 1 - index);
-            array[array.length - 1] = null;
+        if (index < recordCount) {
+            long slot = getSlot(index);
+            NativeMemory.copyBytes(slot + SLOT_BYTES, slot, (recordCount - index) * SLOT_BYTES);
         }
     }
 
-    /** Replaces the record of a slot. If it exceeds its capacity, the page must have its size and {@code spareBytes} free. */
+    /** Does nothing unless the record is external. The caller then replaces or removes it. */
+    void releaseOverflowRecord(int index) {
+        if (Tags.hasFlag(getTag(index), Tags.EXTERNAL)) {
+            tree.getOverflow().releaseRecord(RecordFormat.getLocation(getRecordAddress(index)));
+        }
+    }
+
+    /** Replaces the record of a slot by a stored key and value. If it exceeds its capacity, the page must have its size and {@code spareBytes} free. */
     void writeRecord(int index, ByteSlice key, ByteSlice value, long header, int spareBytes) {
         int size = RecordFormat.getSize(header);
         int capacity = getCapacity(index);
         if (size > capacity) {
             firstRecordOffset -= size + spareBytes;
-            memory.set(JAVA_CHAR_UNALIGNED, getSlot(index) + RECORD_OFFSET, (char) firstRecordOffset);
+            NativeMemory.setChar(getSlot(index) + RECORD_OFFSET, firstRecordOffset);
             setCapacity(index, size + spareBytes);
         } else if (capacity - size > (spareBytes == 0 ? 0 : MAX_SPARE_BYTES)) {
             setCapacity(index, size);
         }
-        long offset = (long) pageOffset + getRecordOffset(index);
-        memory.set(HEADER, offset, header);
-        offset += RecordFormat.HEADER_BYTES;
+        long recordAddress = getRecordAddress(index);
+        NativeMemory.setBigEndianLong(recordAddress, header);
         if (size > capacity) {
-            MemorySegment.copy(key.getArray(), key.getOffset(), memory, JAVA_BYTE, offset, key.getLength());
+            NativeMemory.writeBytes(recordAddress + RecordFormat.HEADER_BYTES, key);
         }
-        MemorySegment.copy(
-                value.getArray(), value.getOffset(), memory, JAVA_BYTE, offset + key.getLength(), value.getLength());
+        NativeMemory.writeBytes(recordAddress + RecordFormat.HEADER_BYTES + key.getLength(), value);
     }
 
-    /** Frees the record's bytes in the page. The caller attaches its key and value. */
-    void makeExternal(int index) {
-        setCapacity(index, 0);
-    }
 
     /** Notes a read of the slots from {@code firstIndex} on. It needs no latch. */
     void recordUse(int firstIndex, int slotCount) {
@@ -435,7 +390,11 @@ final class Leaf extends LeafLatch {
         return usedBytes;
     }
 
-    int getPageIndex() {
+    LeafTree getTree() {
+ return tree;
+ }
+
+ int getPageIndex() {
         return pageIndex;
     }
 
@@ -454,11 +413,11 @@ final class Leaf extends LeafLatch {
     }
 
     private long getSlot(int index) {
-        return pageOffset + (long) index * SLOT_BYTES;
+        return address + (long) index * SLOT_BYTES;
     }
 
     private int getHead(int index) {
-        return memory.get(JAVA_INT_UNALIGNED, getSlot(index));
+        return NativeMemory.getInt(getSlot(index));
     }
 
     /** The search has no branch that depends on the heads. */
@@ -473,71 +432,47 @@ final class Leaf extends LeafLatch {
     }
 
     private long prefetchBytes(int offset, int byteCount) {
-        MemorySegment page = memory;
-        long start = (long) pageOffset + offset;
-        long sum = page.get(JAVA_BYTE, start + byteCount);
-        for (int position = 0; position < byteCount; position += Prefetch.CACHE_LINE_BYTES) {
-            sum += page.get(JAVA_BYTE, start + position);
-        }
-        return sum;
+        return Prefetch.loadLines(address + offset, byteCount);
+    }
+
+    private void allocatePage() {
+        pageIndex = tree.getPool().allocatePage();
+        address = tree.getPool().getAllocator().getAddress(pageIndex);
     }
 
     private void setCapacity(int index, int capacity) {
         usedBytes += capacity - getCapacity(index);
-        memory.set(JAVA_CHAR_UNALIGNED, getSlot(index) + CAPACITY_OFFSET, (char) capacity);
+        NativeMemory.setChar(getSlot(index) + CAPACITY_OFFSET, capacity);
     }
 
     private void copyRun(Leaf source, int sourceOffset, int byteCount) {
-        MemorySegment.copy(
-                source.memory,
-                (long) source.pageOffset + sourceOffset,
-                memory,
-                (long) pageOffset + firstRecordOffset,
-                byteCount);
+        NativeMemory.copyBytes(source.address + sourceOffset, address + firstRecordOffset, byteCount);
     }
 
-    private byte @Nullable [] findExternalKey(int index) {
-        Attachment attachment = getAttachment(index);
-        return attachment == null ? null : attachment.key();
+    private byte[] getKeyPrefix(int index, int maxLength) {
+        long recordAddress = getRecordAddress(index);
+        int storedLength = RecordFormat.getKeyLength(RecordFormat.readHeader(recordAddress));
+        if (storedLength == 0) {
+            return tree.getOverflow().readKey(RecordFormat.getLocation(recordAddress), maxLength);
+        }
+        byte[] key = new byte[Math.min(storedLength, maxLength)];
+        NativeMemory.readBytes(recordAddress + RecordFormat.HEADER_BYTES, key, 0, key.length);
+        return key;
     }
+
 
     private int compareKey(int index, ByteSlice key) {
-        if (getCapacity(index) == 0) {
-            byte[] externalKey = findExternalKey(index);
-            return externalKey == null ? 0 : compareBound(externalKey, key);
-        }
-        MemorySegment page = memory;
-        long recordOffset = (long) pageOffset + getRecordOffset(index);
-        int storedLength = RecordFormat.getKeyLength(page.get(HEADER, recordOffset));
-        long storedOffset = recordOffset + RecordFormat.HEADER_BYTES;
-        int length = Math.min(storedLength, key.getLength());
-        byte[] array = key.getArray();
-        int order = 0;
-        if (length < Long.BYTES) {
-            for (int position = 0; position < length && order == 0; position++) {
-                order = Byte.compareUnsigned(
-                        page.get(JAVA_BYTE, storedOffset + position), array[key.getOffset() + position]);
-            }
-        } else {
-            for (int position = prefixLength; position < length && order == 0; position += Long.BYTES) {
-                int wordPosition = Math.min(position, length - Long.BYTES);
-                order = Long.compareUnsigned(
-                        page.get(BIG_ENDIAN_LONG, storedOffset + wordPosition),
-                        ByteReader.getLong(array, key.getOffset() + wordPosition));
-            }
-        }
-        return order != 0 ? order : storedLength - key.getLength();
+        return RecordFormat.compareKey(getRecordAddress(index), key, prefixLength, tree.getOverflow());
     }
 
     private int computeStoredHead(int index) {
-        byte[] externalKey = findExternalKey(index);
-        if (externalKey != null) {
-            return computeHead(externalKey, prefixLength, externalKey.length - prefixLength);
+        long recordAddress = getRecordAddress(index);
+        int storedLength = RecordFormat.getKeyLength(RecordFormat.readHeader(recordAddress));
+        if (storedLength < prefixLength + Integer.BYTES) {
+            byte[] key = getKeyPrefix(index, prefixLength + Integer.BYTES);
+            return computeHead(key, prefixLength, key.length - prefixLength);
         }
-        int suffixLength = RecordFormat.getKeyLength(getHeader(index)) - prefixLength;
-        long suffixOffset = (long) pageOffset + getRecordOffset(index) + RecordFormat.HEADER_BYTES + prefixLength;
-        int head = (int) (memory.get(BIG_ENDIAN_LONG, suffixOffset) >>> Integer.SIZE);
-        return suffixLength >= Integer.BYTES ? head : head & ~(-1 >>> (suffixLength * Byte.SIZE));
+        return (int) (NativeMemory.getBigEndianLong(recordAddress + RecordFormat.HEADER_BYTES + prefixLength) >>> Integer.SIZE);
     }
 
     /** Pads a suffix of fewer than four bytes with zeros. */

@@ -1,21 +1,30 @@
 package io.rangeview.storage.resident;
 
+import io.rangeview.storage.resident.RecordFinder.Outcome;
+import io.rangeview.schema.KeyRange;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.Scan;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one leaf for each batch. It copies the records that its view uses optimistically, and then verifies their checksums. */
+/**
+ * Reads one leaf for each batch. It copies the records that its view uses optimistically, and verifies their checksums. It then
+ * <em>resolves</em> the indirect ones, which are external or overwritten, and ends the batch early if those are large.
+ */
 final class LeafCursor extends BatchCursor {
-    private static final int NOT_IN_PAGE = -1;
+    private static final int MAX_RESOLVED_BYTES = 256 << 10;
 
     /** One copy of the span of the selected records is faster than one for each, unless it is this many times their size. */
     private static final int MAX_SPAN_FACTOR = 3;
 
     private static final int MAX_PAGE_BYTES = 32 << 10;
+
+    /** The result of resolving a record, whose {@code value} is empty for a deletion. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record ResolvedRecord(byte[] key, byte[] value) {}
 
     private final ResidentMemory memory;
     private final LeafTree tree;
@@ -25,14 +34,16 @@ final class LeafCursor extends BatchCursor {
     private @Nullable Leaf nextLeaf;
 
     // The selected records. The offsets are in the page until those are copied, and then in the buffer.
-    private byte[] buffer = Attachment.NO_BYTES;
+    private byte[] buffer = RecordFormat.NO_BYTES;
     private int[] offsets = {};
     private char[] capacities = {};
     private long[] tags = {};
     private boolean[] knownGaps = {true};
 
-    /** For the records whose key or value is on the heap. */
-    private @Nullable Attachment @Nullable [] heapParts;
+    /** Null if the batch has no indirect record. */
+    private @Nullable ResolvedRecord @Nullable [] resolvedRecords;
+
+    private boolean hasIndirectRecord;
 
     private int firstUsedSlot;
     private int usedSlotCount;
@@ -54,32 +65,28 @@ final class LeafCursor extends BatchCursor {
         } else {
             start.setBytes(batchEnd, 0, batchEnd.length);
         }
-        try {
-            readLeaf(view);
+        ReadView leafView = view;
+        while (true) {
+            long freeCount = readLeaf(leafView);
+            int damagedIndex = findDamagedRecord();
             // The tier has the clean records, so only a damaged dirty one is an error.
-            if (findDamagedRecord() >= 0) {
-                readLeaf(view.withoutCache());
-                int damagedIndex = findDamagedRecord();
-                if (damagedIndex >= 0) {
-                    throw RecordFinder.createChecksumFailure(tags[damagedIndex]);
-                }
+            if (damagedIndex >= 0 && !leafView.isCaching()) {
+                throw RecordFinder.createChecksumFailure(tags[damagedIndex]);
+            } else if (damagedIndex >= 0) {
+                leafView = view.withoutCache();
+            } else if (!hasIndirectRecord || tryResolveRecords(leafView, freeCount)) {
+                return;
             }
-        } catch (IllegalStateException exception) {
-            memory.health().checkUsable();
-            throw exception;
+            nextLeaf = null;
         }
     }
 
     @Override
     protected ByteSlice getKey(int index, ByteSlice key) {
-        int offset = offsets[index];
-        if (offset == NOT_IN_PAGE) {
-            byte[] externalKey =
-                    requireNonNull(requireNonNull(findHeapParts(index)).key());
-            return key.setBytes(externalKey, 0, externalKey.length);
-        }
-        long header = ByteReader.getLong(buffer, offset);
-        return key.setBytes(buffer, offset + RecordFormat.HEADER_BYTES, RecordFormat.getKeyLength(header));
+        ResolvedRecord record = findResolvedRecord(index);
+        return record == null
+                ? RecordFormat.getStoredKey(buffer, offsets[index], key)
+                : key.setBytes(record.key(), 0, record.key().length);
     }
 
     @Override
@@ -89,14 +96,11 @@ final class LeafCursor extends BatchCursor {
 
     @Override
     protected ByteSlice getValue(int index, ByteSlice value) {
-        Attachment parts = findHeapParts(index);
-        if (parts != null) {
-            return value.setBytes(parts.value(), 0, parts.value().length);
+        ResolvedRecord record = findResolvedRecord(index);
+        if (record != null) {
+            return value.setBytes(record.value(), 0, record.value().length);
         }
-        long header = ByteReader.getLong(buffer, offsets[index]);
-        int valueOffset = offsets[index] + RecordFormat.HEADER_BYTES + RecordFormat.getKeyLength(header);
-        value.setBytes(buffer, valueOffset, RecordFormat.getValueLength(header));
-        memory.compressor().decompressValue(tags[index], value);
+        memory.compressor().decompressValue(tags[index], RecordFormat.getStoredValue(buffer, offsets[index], value));
         return value;
     }
 
@@ -105,11 +109,12 @@ final class LeafCursor extends BatchCursor {
         return knownGaps[index];
     }
 
-    private @Nullable Attachment findHeapParts(int index) {
-        return heapParts == null ? null : heapParts[index];
+    private @Nullable ResolvedRecord findResolvedRecord(int index) {
+        return resolvedRecords == null ? null : resolvedRecords[index];
     }
 
-    private void readLeaf(ReadView leafView) {
+    /** Returns the free count for the external records. */
+    private long readLeaf(ReadView leafView) {
         boolean isReversed = scan.isReversed();
         for (int attempt = 0; ; attempt++) {
             Leaf leaf =
@@ -124,10 +129,11 @@ final class LeafCursor extends BatchCursor {
                 // The first validation bounds the size of the copy.
                 if (leaf.validateRead(stamp)) {
                     copyRecords(leaf);
-                    if (leaf.validateRead(stamp)) {
+ long freeCount = hasIndirectRecord ? tree.getOverflow().getFreeCount() : 0;
+ if (leaf.validateRead(stamp)) {
                         nextLeaf = followingLeaf;
                         leaf.recordUse(firstUsedSlot, usedSlotCount);
-                        return;
+ return freeCount;
                     }
                 }
             }
@@ -144,7 +150,8 @@ final class LeafCursor extends BatchCursor {
         batchEnd = highKey == null || containsEnd ? end.getArray() : highKey;
         recordCount = 0;
         usedSlotCount = 0;
-        heapParts = null;
+        resolvedRecords = null;
+ hasIndirectRecord = false;
         knownGaps[0] = false;
         if (!leafView.isCaching() && leaf.getMaxEpoch() <= leafView.includedEpoch()) {
             return;
@@ -156,31 +163,33 @@ final class LeafCursor extends BatchCursor {
         boolean usesGaps = leafView.usesGaps(leaf);
         boolean isKnown = usesGaps && (startPosition >= 0 || leaf.hasGapBefore(startIndex));
         boolean hasUsedGap = isKnown && startPosition < 0;
-        // A deletion between two known gaps is skipped, unless the gap then turns out to be unknown further on.
+        // A deletion between two known gaps is skipped, unless that gap may then turn out to be unknown.
         int skippedIndex = -1;
+        boolean followsIndirectRecord = false;
         for (int index = startIndex; index < endIndex; index++) {
             long tag = leaf.getTag(index);
             boolean isNextKnown = usesGaps && Tags.hasFlag(tag, Tags.GAP);
             hasUsedGap |= isNextKnown;
-            OldVersion version = null;
-            if (!leafView.usesRecord(tag)) {
-                version = leafView.findOldVersion(leaf.getAttachment(index));
-                if (version == null && !(usesGaps && Tags.hasFlag(tag, Tags.ABSENT_BEFORE))) {
-                    if (skippedIndex >= 0) {
-                        addRecord(leaf, skippedIndex, Tags.DELETION, null, true);
-                    }
-                    skippedIndex = -1;
-                    isKnown = false;
-                    continue;
-                }
-                tag = version == null || version.value() == null ? Tags.DELETION : 0;
+            boolean isUsed = leafView.usesRecord(tag);
+            boolean isIndirect = isUsed ? Tags.hasFlag(tag, Tags.EXTERNAL) : leafView.mayUseOldVersion(tag);
+            if (!isUsed && !isIndirect && usesGaps && Tags.hasFlag(tag, Tags.ABSENT_BEFORE)) {
+                tag = Tags.DELETION | (tag & Tags.EXTERNAL);
+                isUsed = true;
+                isIndirect = tag != Tags.DELETION;
             }
-            if (isKnown && isNextKnown && Tags.hasFlag(tag, Tags.DELETION)) {
+            if (skippedIndex >= 0 && (isIndirect || !isUsed)) {
+                addRecord(leaf, skippedIndex, Tags.DELETION, true);
+            }
+            skippedIndex = -1;
+            if (!isUsed && !isIndirect) {
+                isKnown = false;
+            } else if (isKnown && isNextKnown && Tags.hasFlag(tag, Tags.DELETION) && !isIndirect && !followsIndirectRecord) {
                 skippedIndex = index;
             } else {
-                addRecord(leaf, index, tag, version, isKnown);
-                skippedIndex = -1;
+                addRecord(leaf, index, tag, isKnown);
                 isKnown = isNextKnown;
+                hasIndirectRecord |= isIndirect;
+                followsIndirectRecord = isIndirect;
             }
         }
         knownGaps[recordCount] = isKnown;
@@ -189,23 +198,99 @@ final class LeafCursor extends BatchCursor {
         usedSlotCount = hasUsedGap ? Math.max(0, endIndex + 1 - firstUsedSlot) : 0;
     }
 
-    private void addRecord(Leaf leaf, int slotIndex, long tag, @Nullable OldVersion version, boolean isKnownBefore) {
+    private void addRecord(Leaf leaf, int slotIndex, long tag, boolean isKnownBefore) {
         int index = recordCount++;
-        int capacity = leaf.getCapacity(slotIndex);
-        offsets[index] = capacity == 0 ? NOT_IN_PAGE : leaf.getRecordOffset(slotIndex);
-        capacities[index] = (char) capacity;
+        offsets[index] = leaf.getRecordOffset(slotIndex);
+        capacities[index] = (char) leaf.getCapacity(slotIndex);
         tags[index] = tag;
         knownGaps[index] = isKnownBefore;
-        if (capacity == 0 || version != null) {
-            Attachment attachment = leaf.getAttachment(slotIndex);
-            byte[] oldValue = version == null ? null : version.value();
-            if (heapParts == null) {
-                heapParts = new Attachment[tags.length];
+    }
+
+    /** Returns false if an overflow record has been released since {@code freeCount}, so that the leaf must be read again. */
+    private boolean tryResolveRecords(ReadView leafView, long freeCount) {
+        @Nullable ResolvedRecord[] records = new ResolvedRecord[recordCount];
+        var unknownIndexes = new BitSet();
+        int startIndex = 0;
+        int endIndex = recordCount;
+        long resolvedBytes = 0;
+        for (int step = 0; step < recordCount && resolvedBytes <= MAX_RESOLVED_BYTES; step++) {
+            int index = scan.isReversed() ? recordCount - 1 - step : step;
+            if (!Tags.hasFlag(tags[index], Tags.EXTERNAL) && !leafView.mayUseOldVersion(tags[index])) {
+                continue;
             }
-            heapParts[index] = attachment == null || oldValue == null
-                    ? attachment
-                    : new Attachment(attachment.key(), oldValue, null);
+            var key = new ByteSlice();
+            var value = new ByteSlice();
+            Outcome outcome = tryResolveRecord(leafView, freeCount, index, key, value);
+            if (outcome == null) {
+                return false;
+            } else if (outcome == Outcome.UNKNOWN) {
+                unknownIndexes.set(index);
+                continue;
+            }
+            var record = new ResolvedRecord(SnapshotLayers.shareArray(key), SnapshotLayers.shareArray(value));
+            records[index] = record;
+            tags[index] = outcome == Outcome.ABSENT ? Tags.DELETION : 0;
+            resolvedBytes += key.getLength() + value.getLength();
+            if (resolvedBytes > MAX_RESOLVED_BYTES && scan.isReversed()) {
+                startIndex = index;
+                batchStart = record.key();
+                knownGaps[index] = true;
+            } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
+                endIndex = index + 1;
+                batchEnd = KeyRange.getSuccessor(record.key());
+                knownGaps[endIndex] = true;
+                nextLeaf = null;
+            }
         }
+        retainRecords(records, startIndex, endIndex, unknownIndexes);
+        return true;
+    }
+
+    /** Makes the slices refer to the key and the value of an indirect record. It returns null if its overflow record has been released. */
+    private @Nullable Outcome tryResolveRecord(ReadView leafView, long freeCount, int index, ByteSlice key, ByteSlice value) {
+        long tag = tags[index];
+        boolean isOverwritten = leafView.mayUseOldVersion(tag);
+        boolean readsValue = !isOverwritten && !Tags.hasFlag(tag, Tags.DELETION);
+        boolean isKeyInline = RecordFormat.getStoredKey(buffer, offsets[index], key).getLength() > 0;
+        if (readsValue || !isKeyInline) {
+            long location = RecordFormat.decodeLocation(RecordFormat.getStoredValue(buffer, offsets[index], value));
+            OverflowPages.Content content = tree.getOverflow().tryReadRecord(location, freeCount, readsValue);
+            if (content == null) {
+                return null;
+            }
+            if (!content.isIntact()) {
+                return RecordFinder.handleDamage(leafView, tag);
+            }
+            if (!isKeyInline) {
+                key.setBytes(content.key(), 0, content.key().length);
+            }
+            byte[] bytes = requireNonNull(content.value());
+            value.setBytes(bytes, 0, bytes.length);
+        }
+        if (!isOverwritten) {
+            return readsValue ? Outcome.FOUND : Outcome.ABSENT;
+        }
+        VersionLog.Version version = leafView.findOldVersion(tree, key);
+        return version == null ? Outcome.UNKNOWN : RecordFinder.tryReadVersion(memory, tree, leafView, version, value);
+    }
+
+    /** Keeps the records in {@code [startIndex, endIndex)}. Those at {@code unknownIndexes} become part of an unknown gap. */
+    private void retainRecords(@Nullable ResolvedRecord[] records, int startIndex, int endIndex, BitSet unknownIndexes) {
+        recordCount = 0;
+        boolean isKnown = knownGaps[startIndex];
+        for (int index = startIndex; index < endIndex; index++) {
+            if (unknownIndexes.get(index)) {
+                isKnown = false;
+            } else {
+                offsets[recordCount] = offsets[index];
+                tags[recordCount] = tags[index];
+                records[recordCount] = records[index];
+                knownGaps[recordCount++] = isKnown;
+                isKnown = knownGaps[index + 1];
+            }
+        }
+        knownGaps[recordCount] = isKnown;
+        resolvedRecords = records;
     }
 
     private void copyRecords(Leaf leaf) {
@@ -213,11 +298,9 @@ final class LeafCursor extends BatchCursor {
         int maxOffset = 0;
         int byteCount = 0;
         for (int index = 0; index < recordCount; index++) {
-            if (offsets[index] != NOT_IN_PAGE) {
-                minOffset = Math.min(minOffset, offsets[index]);
-                maxOffset = Math.max(maxOffset, offsets[index] + capacities[index]);
-                byteCount += capacities[index];
-            }
+            minOffset = Math.min(minOffset, offsets[index]);
+            maxOffset = Math.max(maxOffset, offsets[index] + capacities[index]);
+            byteCount += capacities[index];
         }
         if (byteCount == 0) {
             return;
@@ -236,22 +319,17 @@ final class LeafCursor extends BatchCursor {
         }
         int bufferOffset = 0;
         for (int index = 0; index < recordCount; index++) {
-            if (offsets[index] != NOT_IN_PAGE) {
-                if (!copiesSpan) {
+            if (!copiesSpan) {
                     leaf.copyBytes(offsets[index], buffer, bufferOffset, capacities[index]);
                 }
                 offsets[index] = copiesSpan ? offsets[index] - minOffset : bufferOffset;
                 bufferOffset += capacities[index];
-            }
         }
     }
 
     private int findDamagedRecord() {
         for (int index = 0; index < recordCount; index++) {
-            int offset = offsets[index];
-            if (offset != NOT_IN_PAGE
-                    && !RecordFormat.isIntact(
-                            ByteReader.getLong(buffer, offset), buffer, offset + RecordFormat.HEADER_BYTES)) {
+            if (!RecordFormat.isIntact(buffer, offsets[index])) {
                 return index;
             }
         }

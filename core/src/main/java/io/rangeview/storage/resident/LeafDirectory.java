@@ -20,7 +20,7 @@ final class LeafDirectory extends LeafLatch {
         final long[] heads = new long[NODE_CAPACITY];
         final @Nullable Object[] children = new Object[NODE_CAPACITY];
         final byte[][] keys = new byte[NODE_CAPACITY][];
-        byte[] prefix = Attachment.NO_BYTES;
+        byte[] prefix = RecordFormat.NO_BYTES;
         int childCount;
 
         /** It is 0 if the children are leaves. */

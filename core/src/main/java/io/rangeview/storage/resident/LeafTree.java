@@ -4,14 +4,11 @@ import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import java.util.Arrays;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leaves of one family, which partition all keys. It splits, compacts and merges them, each time into new pages. Thread-safe.
+ * The leaves of one family, which partition all keys. It splits, compacts and merges them. Thread-safe.
  *
  * <p>Latches are taken in this order: a leaf, its right neighbour, the directory. A leaf's bounds change only while both the leaf and the
  * directory are latched. So a search under a valid stamp of the directory has found the right leaf, without a look at its bounds.
@@ -26,8 +23,10 @@ final class LeafTree {
         BY_SCAN
     }
 
-    /** A longer key could be a leaf's bound, which is on the heap. */
     private static final int MAX_INLINE_KEY_BYTES = 512;
+
+    /** Large cells are written once and then swept, so compactions and splits should not copy them. */
+    private static final int MAX_INLINE_CELL_BYTES = 256;
 
     /** For a record that has outgrown its capacity. */
     static final int SPARE_BYTES = 16;
@@ -38,20 +37,36 @@ final class LeafTree {
     private final StoreHealth health;
     private final LeafDirectory directory;
     private final int maxInlineBytes;
-    private final Queue<Leaf> cleanupQueue = new ConcurrentLinkedQueue<>();
-    private final AtomicLong externalBytes = new AtomicLong();
+    private final int maxInlineKeyBytes;
+    private final OverflowPages overflow;
+    private final VersionLog versions;
 
-    LeafTree(Family family, CachePolicy policy, PagePool pool, StoreHealth health) {
+    LeafTree(Family family, CachePolicy policy, PagePool pool, Epochs epochs, StoreHealth health, long checkpointBytes) {
         this.family = family;
         this.policy = policy;
         this.pool = pool;
         this.health = health;
         // Any two records fit into a page, so a leaf without room can be split.
         this.maxInlineBytes = pool.getPageBytes() / 2 - Leaf.SLOT_BYTES - RecordFormat.HEADER_BYTES - SPARE_BYTES;
-        var firstLeaf = new Leaf();
-        firstLeaf.resetPage(pool, Attachment.NO_BYTES, null);
+        this.maxInlineKeyBytes = Math.min(MAX_INLINE_KEY_BYTES, maxInlineBytes - RecordFormat.LOCATION_BYTES);
+        this.overflow = new OverflowPages(pool);
+        this.versions = new VersionLog(pool, overflow, epochs, checkpointBytes, policy != CachePolicy.NONE);
+        var firstLeaf = new Leaf(this, RecordFormat.NO_BYTES, null);
+        firstLeaf.registerPage();
         firstLeaf.unlatch();
         this.directory = new LeafDirectory(firstLeaf);
+    }
+
+    PagePool getPool() {
+        return pool;
+    }
+
+    OverflowPages getOverflow() {
+        return overflow;
+    }
+
+    VersionLog getVersions() {
+        return versions;
     }
 
     Family getFamily() {
@@ -66,17 +81,23 @@ final class LeafTree {
         return directory;
     }
 
-    /** Large cells are always external, because their arrays are adopted. */
+    /** Returns whether such a record must be {@linkplain Tags#EXTERNAL external}. */
     boolean isExternal(int keyLength, int valueLength) {
-        return keyLength > MAX_INLINE_KEY_BYTES
+        return !isKeyInline(keyLength)
                 || keyLength + valueLength > maxInlineBytes
-                || (family == Family.LARGE_CELLS && valueLength > 0);
+                || (family == Family.LARGE_CELLS && valueLength > MAX_INLINE_CELL_BYTES);
     }
 
-    /** Returns the heap that the keys and current values of external records take. */
-    long getExternalBytes() {
-        return externalBytes.get();
+    /** Returns the {@linkplain RecordFormat stored key} of a record with {@code key}. */
+    ByteSlice getStoredKey(ByteSlice key) {
+        return isKeyInline(key.getLength()) ? key : new ByteSlice();
     }
+
+    /** Stores the overflow record of an external record, and returns the stored value that refers to it. */
+    ByteSlice storeOverflowRecord(ByteSlice key, ByteSlice value) {
+        return RecordFormat.encodeLocation(overflow.storeRecord(isKeyInline(key.getLength()) ? new ByteSlice() : key, value));
+    }
+
 
     /** Latches and returns the leaf that contains {@code key}. */
     Leaf latchLeaf(ByteSlice key) {
@@ -96,13 +117,6 @@ final class LeafTree {
         return false;
     }
 
-    void unlatchLeaf(Leaf leaf) {
-        if (leaf.mayHaveAttachments() && !leaf.isQueuedForCleanup) {
-            leaf.isQueuedForCleanup = true;
-            cleanupQueue.add(leaf);
-        }
-        leaf.unlatch();
-    }
 
     /** Passes each leaf that overlaps {@code keys} to {@code change}, latched and in key order, and merges those that it has left sparse. */
     void changeLeaves(KeyRange keys, Consumer<Leaf> change) {
@@ -114,7 +128,7 @@ final class LeafTree {
             byte[] lowKey = leaf.getLowKey();
             byte[] highKey = leaf.getHighKey();
             int usedBytes = leaf.getUsedBytes();
-            unlatchLeaf(leaf);
+            leaf.unlatch();
             if (usedBytes == 0 || (usedBytes < previousBytes && usedBytes <= pool.getPageBytes() / 2)) {
                 repackLeaves(lowKey, -1, usedBytes == 0 ? pool.getPageBytes() : pool.getPageBytes() * 3 / 4);
             }
@@ -125,44 +139,15 @@ final class LeafTree {
         }
     }
 
-    /** Counts the leaves that may have attachments. */
-    int countQueuedLeaves() {
-        return cleanupQueue.size();
-    }
 
-    /** Latches and returns the next leaf that may have attachments, if any. {@link #unlatchLeaf} queues it again if it keeps some. */
-    @Nullable
-    Leaf latchQueuedLeaf() {
-        Leaf leaf = cleanupQueue.poll();
-        for (int attempt = 0; leaf != null && !leaf.tryLatch(); attempt++) {
-            if (leaf.isRetired()) {
-                return null;
-            }
-            health.backOff(attempt);
-        }
-        if (leaf != null) {
-            leaf.isQueuedForCleanup = false;
-        }
-        return leaf;
-    }
 
-    /** Replaces the attachment of a record, and counts its external bytes. */
-    void setAttachment(Leaf leaf, int index, @Nullable Attachment attachment) {
-        Attachment previous = leaf.getAttachment(index);
-        int addedBytes = (attachment == null ? 0 : attachment.getExternalBytes())
-                - (previous == null ? 0 : previous.getExternalBytes());
-        if (addedBytes != 0) {
-            externalBytes.addAndGet(addedBytes);
-        }
-        leaf.setAttachment(index, attachment);
-    }
 
-    /** Moves the records of the latched {@code leaf} to a new page, in which all free bytes are contiguous. */
+    /** Makes all free bytes of the latched {@code leaf} contiguous. */
     void compactLeaf(Leaf leaf) {
-        Leaf source = leaf.detachPage();
-        leaf.resetPage(pool, source.getLowKey(), source.getHighKey());
+        Leaf source = leaf.copyLeaf();
+        leaf.clearRecords(source.getLowKey(), source.getHighKey());
         leaf.appendRecords(source, 0, source.getRecordCount());
-        pool.freePage(source.getPageIndex());
+        source.freePage();
     }
 
     /** Splits the latched {@code leaf}, which has at least two records and no room for {@code key}. It stays latched. */
@@ -181,21 +166,21 @@ final class LeafTree {
             splitIndex = Math.clamp(countFittingRecords(leaf, leaf.getUsedBytes() / 2), 1, recordCount - 1);
             separator = createSeparator(leaf.getKey(splitIndex - 1), leaf.getKey(splitIndex));
         }
-        Leaf source = leaf.detachPage();
-        var right = new Leaf();
-        right.resetPage(pool, separator, source.getHighKey());
+        Leaf source = leaf.copyLeaf();
+        var right = new Leaf(this, separator, source.getHighKey());
+        right.registerPage();
         right.setGapBefore(0, source.hasGapBefore(splitIndex));
         right.appendRecords(source, splitIndex, recordCount);
         right.nextLeaf = leaf.nextLeaf;
         right.lastInsertIndex = -1;
-        leaf.resetPage(pool, source.getLowKey(), separator);
+        leaf.clearRecords(source.getLowKey(), separator);
         leaf.appendRecords(source, 0, splitIndex);
         leaf.nextLeaf = right;
         waitForLatch(directory);
         directory.addLeaf(right);
         directory.unlatch();
-        unlatchLeaf(right);
-        pool.freePage(source.getPageIndex());
+        right.unlatch();
+        source.freePage();
     }
 
     /**
@@ -223,21 +208,21 @@ final class LeafTree {
                 right.unlatch();
             }
         }
-        unlatchLeaf(left);
+        left.unlatch();
     }
 
     /** Releases the latch of {@code right}. */
     private void moveRecords(Leaf left, Leaf right, int movedCount, byte @Nullable [] newBoundary) {
-        Leaf leftSource = left.detachPage();
-        Leaf rightSource = right.detachPage();
+        Leaf leftSource = left.copyLeaf();
+        Leaf rightSource = right.copyLeaf();
         int leftCount = leftSource.getRecordCount();
-        left.resetPage(pool, leftSource.getLowKey(), newBoundary);
+        left.clearRecords(leftSource.getLowKey(), newBoundary);
         left.appendRecords(leftSource, 0, leftCount);
         left.setGapBefore(leftCount, leftSource.hasGapBefore(leftCount) && rightSource.hasGapBefore(0));
         left.appendRecords(rightSource, 0, movedCount);
         boolean keepsRight = newBoundary != null && movedCount < rightSource.getRecordCount();
         if (newBoundary != null && keepsRight) {
-            right.resetPage(pool, newBoundary, rightSource.getHighKey());
+            right.clearRecords(newBoundary, rightSource.getHighKey());
             right.setGapBefore(0, rightSource.hasGapBefore(movedCount));
             right.appendRecords(rightSource, movedCount, rightSource.getRecordCount());
         } else {
@@ -250,12 +235,13 @@ final class LeafTree {
         }
         directory.unlatch();
         if (keepsRight) {
-            unlatchLeaf(right);
+            right.unlatch();
         } else {
             right.retire();
+ right.freePage();
         }
-        pool.freePage(leftSource.getPageIndex());
-        pool.freePage(rightSource.getPageIndex());
+        leftSource.freePage();
+        rightSource.freePage();
     }
 
     private Leaf latchLeaf(ByteSlice key, boolean isInclusive) {
@@ -267,6 +253,10 @@ final class LeafTree {
             }
             health.backOff(attempt);
         }
+    }
+
+    private boolean isKeyInline(int keyLength) {
+        return keyLength > 0 && keyLength <= maxInlineKeyBytes;
     }
 
     private void waitForLatch(LeafLatch latch) {

@@ -89,10 +89,12 @@ final class LoadInstaller {
     private void insertRecord(
             LoadSource source, LeafTree tree, ByteSlice key, ByteSlice value, int flags, int useCount) {
         boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
-        if (isExternal && tree.getExternalBytes() + key.getLength() + value.getLength() > memory.maxExternalBytes()) {
+        if (isExternal && key.getLength() + value.getLength() > memory.maxCachedRecordBytes()) {
             return;
         }
-        long header = isExternal ? 0 : RecordFormat.createHeader(key, value);
+        ByteSlice storedKey = tree.getStoredKey(key);
+        ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, value) : value;
+        long header = RecordFormat.createHeader(storedKey, storedValue);
         while (true) {
             Leaf leaf = tree.latchLeaf(key);
             StoreState state = memory.getState();
@@ -104,23 +106,24 @@ final class LoadInstaller {
                     || !source.isCurrent(state)
                     || state.isKeyDeleted(tree.getFamily(), key, source.epoch(), ReadView.LATEST_EPOCH)
                     || state.isBypassed(tree.getFamily(), key)) {
-                tree.unlatchLeaf(leaf);
+                leaf.unlatch();
+                if (isExternal) {
+                    tree.getOverflow().releaseRecord(RecordFormat.decodeLocation(storedValue));
+                }
                 return;
             }
-            if (evictor.makeRoom(tree, leaf, index, key, isExternal ? 0 : RecordFormat.getSize(header))) {
+            if (evictor.makeRoom(tree, leaf, index, key, RecordFormat.getSize(header))) {
                 int gapFlag = index < 0 ? 0 : (int) leaf.getTag(index) & Tags.GAP;
                 if (index < 0) {
                     index = ~index;
                     leaf.insertSlot(index, key);
-                }
-                leaf.setTag(index, Tags.createTag(source.epoch(), flags | gapFlag | Tags.CACHED, useCount));
-                if (isExternal) {
-                    leaf.makeExternal(index);
-                    tree.setAttachment(leaf, index, new Attachment(key.toByteArray(), value.toByteArray(), null));
                 } else {
-                    leaf.writeRecord(index, key, value, header, 0);
+                    leaf.releaseOverflowRecord(index);
                 }
-                tree.unlatchLeaf(leaf);
+                int storedFlags = flags | gapFlag | Tags.CACHED | (isExternal ? Tags.EXTERNAL : 0);
+                leaf.setTag(index, Tags.createTag(source.epoch(), storedFlags, useCount));
+                leaf.writeRecord(index, storedKey, storedValue, header, 0);
+                leaf.unlatch();
                 return;
             }
         }
@@ -157,7 +160,7 @@ final class LoadInstaller {
             long tag = leaf.getTag(index);
             if (Tags.hasFlag(tag, Tags.BOUNDARY) && !loadedSlots.get(index)) {
                 leaf.setTag(
-                        index, Tags.createTag(source.epoch(), ((int) tag & Tags.GAP) | Tags.DELETION | Tags.CACHED, 1));
+                        index, Tags.createTag(source.epoch(), ((int) tag & (Tags.GAP | Tags.EXTERNAL)) | Tags.DELETION | Tags.CACHED, 1));
             }
         }
         leaf.recordUse(startIndex, Math.max(0, lastGapIndex + 1 - startIndex));

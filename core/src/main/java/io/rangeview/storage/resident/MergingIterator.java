@@ -45,11 +45,11 @@ final class MergingIterator implements ResidentIterator {
     private final Scan scan;
     private final Mode mode;
     private final BatchCursor cursor;
-    private final ByteSlice slice = new ByteSlice(Attachment.NO_BYTES);
+    private final ByteSlice slice = new ByteSlice(RecordFormat.NO_BYTES);
     private @Nullable List<Recording> recordings;
     private @Nullable TierCursor tierCursor;
     private Position position = Position.NONE;
-    private byte[] tierKey = Attachment.NO_BYTES;
+    private byte[] tierKey = RecordFormat.NO_BYTES;
     private byte @Nullable [] resolvedCell;
     private @Nullable Scan remainingScan;
     private boolean isTierInGap;

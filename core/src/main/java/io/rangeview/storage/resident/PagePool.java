@@ -1,94 +1,46 @@
 package io.rangeview.storage.resident;
 
-import io.rangeview.runtime.NativeRegion;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
-import org.agrona.collections.IntArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The pages of a store's leaves. An allocation never fails or waits: the capacity only tells the {@link Evictor} when to work, and the
- * limit of unflushed bytes bounds what it cannot free. Thread-safe.
+ * One store's share of a {@link PageAllocator}. It may exceed its capacity by what the other stores leave unused. The capacity only tells the
+ * {@link Evictor} when to work, and the limit of unflushed bytes bounds what that cannot free. Thread-safe.
  */
-final class PagePool implements AutoCloseable {
-    /** An optimistic reader may add an arbitrary offset, key length and value length of 16 bits each to a page's start. */
-    private static final int CHUNK_PADDING_BYTES = 4 << 16;
-
-    private static final int NATIVE_CHUNK_BYTES = 64 << 20;
-    private static final int HEAP_CHUNK_BYTES = 256 << 10;
-
+final class PagePool {
     /** The pool is under pressure when less than this fraction of its capacity is free. */
     private static final int PRESSURE_DIVISOR = 32;
 
     /** The pressure ends when this fraction is free. */
     private static final int RELIEF_DIVISOR = 4;
 
+    private final PageAllocator allocator;
     private final int pageBytes;
-
-    /** With a power of two, the slots of all pages would compete for the same few sets of the processor's caches. */
-    private final int strideBytes;
-
-    private final boolean isNative;
-    private final int pagesPerChunk;
-    private final List<NativeRegion> regions = new ArrayList<>();
-    private final IntArrayList freePages = new IntArrayList();
-
-    /** The free pages from {@code shrinkLimit} on, which are allocated last. */
-    private final IntArrayList freeHighPages = new IntArrayList();
-
-    private volatile MemorySegment[] chunks = {};
-    private volatile int usedPageCount;
+    private final AtomicInteger usedPageCount = new AtomicInteger();
     private volatile int capacityPageCount;
     private volatile boolean isUnderPressure;
-    private int touchedPageCount;
-    private int shrinkLimit = Integer.MAX_VALUE;
-    private boolean isClosed;
 
-    PagePool(int pageBytes, long capacityBytes, boolean isNative) {
-        this.pageBytes = pageBytes;
-        this.strideBytes = pageBytes + Prefetch.CACHE_LINE_BYTES;
-        this.isNative = isNative;
-        this.pagesPerChunk = (isNative ? NATIVE_CHUNK_BYTES : HEAP_CHUNK_BYTES) / pageBytes;
+    PagePool(PageAllocator allocator, long capacityBytes) {
+        this.allocator = allocator;
+        this.pageBytes = allocator.getPageBytes();
         setCapacityBytes(capacityBytes);
     }
 
+    PageAllocator getAllocator() {
+        return allocator;
+    }
+
     /** Returns the index of a page with arbitrary content. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
-    synchronized int allocatePage() {
-        usedPageCount++;
-        if (!isUnderPressure && exceedsFill(PRESSURE_DIVISOR)) {
-            isUnderPressure = true;
-        }
-        if (!freePages.isEmpty()) {
-            return freePages.popInt();
-        }
-        if (!freeHighPages.isEmpty()) {
-            return freeHighPages.popInt();
-        }
-        if (touchedPageCount == chunks.length * pagesPerChunk) {
-            addChunk();
-        }
-        return touchedPageCount++;
+    int allocatePage() {
+        int pageIndex = allocator.allocatePage();
+        usedPageCount.incrementAndGet();
+        updatePressure();
+        return pageIndex;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
-    synchronized void freePage(int pageIndex) {
-        usedPageCount--;
-        if (isUnderPressure && !exceedsFill(RELIEF_DIVISOR)) {
-            isUnderPressure = false;
-        }
-        (pageIndex < shrinkLimit ? freePages : freeHighPages).pushInt(pageIndex);
-    }
-
-    /** All chunks have the same size, so one page's offset is also within the bounds of another's chunk. */
-    MemorySegment getChunk(int pageIndex) {
-        return chunks[pageIndex / pagesPerChunk];
-    }
-
-    int getOffset(int pageIndex) {
-        return pageIndex % pagesPerChunk * strideBytes;
+    void freePage(int pageIndex) {
+        allocator.freePage(pageIndex);
+        usedPageCount.decrementAndGet();
+        updatePressure();
     }
 
     int getPageBytes() {
@@ -96,20 +48,23 @@ final class PagePool implements AutoCloseable {
     }
 
     long getUsedBytes() {
-        return (long) usedPageCount * pageBytes;
-    }
-
-    /** Returns the size of the pages that take physical memory. */
-    synchronized long getTouchedBytes() {
-        return (long) touchedPageCount * pageBytes;
+        return (long) usedPageCount.get() * pageBytes;
     }
 
     long getCapacityBytes() {
         return (long) capacityPageCount * pageBytes;
     }
 
+    /** Returns the capacity, or the size up to which the pool can grow into the other stores' unused pages if that is larger. */
+    long getAvailableBytes() {
+        int freePageCount = allocator.getCapacityPageCount() - allocator.getUsedPageCount();
+        return (long) Math.max(capacityPageCount, usedPageCount.get() + freePageCount) * pageBytes;
+    }
+
     synchronized void setCapacityBytes(long capacityBytes) {
-        capacityPageCount = Math.toIntExact(capacityBytes / pageBytes);
+        int pageCount = Math.toIntExact(capacityBytes / pageBytes);
+        allocator.addCapacity(pageCount - capacityPageCount);
+        capacityPageCount = pageCount;
         isUnderPressure = exceedsFill(PRESSURE_DIVISOR);
     }
 
@@ -124,73 +79,22 @@ final class PagePool implements AutoCloseable {
     }
 
     boolean isOverCapacity() {
-        return usedPageCount > capacityPageCount;
+        return usedPageCount.get() > capacityPageCount
+                && allocator.getUsedPageCount() > allocator.getCapacityPageCount();
     }
 
-    /**
-     * Starts to return memory to the operating system, if much is touched beyond the capacity and the use.
-     *
-     * @return the index from which the caller should move all leaves to other pages before {@link #finishShrinking}, or -1
-     */
-    synchronized int tryStartShrinking() {
-        int limit = Math.max(capacityPageCount, usedPageCount + usedPageCount / (4 * PRESSURE_DIVISOR) + 2);
-        if (touchedPageCount - limit <= limit / (4 * PRESSURE_DIVISOR)) {
-            return -1;
-        }
-        setShrinkLimit(limit);
-        return limit;
-    }
-
-    synchronized void finishShrinking() {
-        var isFree = new BitSet();
-        freeHighPages.forEachInt(isFree::set);
-        touchedPageCount = isFree.previousClearBit(touchedPageCount - 1) + 1;
-        freeHighPages.removeIfInt(pageIndex -> pageIndex >= touchedPageCount);
-        setShrinkLimit(Integer.MAX_VALUE);
-        for (int index = touchedPageCount / pagesPerChunk; index < regions.size() && !isClosed; index++) {
-            regions.get(index)
-                    .releasePagesFrom((long) Math.max(0, touchedPageCount - index * pagesPerChunk) * strideBytes);
-        }
-    }
-
-    /** Later accesses to native pages throw {@link IllegalStateException}. */
-    @Override
-    public synchronized void close() {
-        if (!isClosed) {
-            isClosed = true;
-            regions.forEach(NativeRegion::close);
+    /** A lost update is corrected by the next one. */
+    private void updatePressure() {
+        boolean hadPressure = isUnderPressure;
+        if (exceedsFill(hadPressure ? RELIEF_DIVISOR : PRESSURE_DIVISOR) != hadPressure) {
+            isUnderPressure = !hadPressure;
         }
     }
 
     private boolean exceedsFill(int freeDivisor) {
         int capacity = capacityPageCount;
-        return usedPageCount >= capacity - capacity / freeDivisor;
-    }
-
-    private void setShrinkLimit(int limit) {
-        shrinkLimit = limit;
-        freePages.addAll(freeHighPages);
-        freeHighPages.clear();
-        int[] pageIndexes = freePages.toIntArray();
-        freePages.clear();
-        for (int pageIndex : pageIndexes) {
-            (pageIndex < limit ? freePages : freeHighPages).pushInt(pageIndex);
-        }
-    }
-
-    private void addChunk() {
-        if (isClosed) {
-            throw new IllegalStateException("the page pool is closed");
-        }
-        int chunkBytes = pagesPerChunk * strideBytes + CHUNK_PADDING_BYTES;
-        MemorySegment[] newChunks = Arrays.copyOf(chunks, chunks.length + 1);
-        if (isNative) {
-            var region = new NativeRegion(chunkBytes);
-            regions.add(region);
-            newChunks[chunks.length] = region.getMemory();
-        } else {
-            newChunks[chunks.length] = MemorySegment.ofArray(new byte[chunkBytes]);
-        }
-        chunks = newChunks;
+        int totalCapacity = allocator.getCapacityPageCount();
+        return usedPageCount.get() >= capacity - capacity / freeDivisor
+                && allocator.getUsedPageCount() >= totalCapacity - totalCapacity / freeDivisor;
     }
 }

@@ -9,7 +9,6 @@ import io.rangeview.storage.Scan;
 import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
-import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.ResidentOptions.SpillDirectory;
 import io.rangeview.storage.resident.StoreState.Pin;
 import java.io.IOException;
@@ -120,22 +119,13 @@ final class PinnedSnapshot implements ResidentSnapshot {
     @Override
     public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
         Map<Family, Excerpt> excerpts = new EnumMap<>(Family.class);
-        var key = new ByteSlice();
-        var value = new ByteSlice();
-        rangesByFamily.forEach((family, ranges) -> {
-            var records = new WriteSet();
-            for (BatchCursor cursor : openCursors(family, ranges)) {
-                while (cursor.nextRecord()) {
-                    if (cursor.isDeletion()) {
-                        records.delete(family, cursor.getKey(key));
-                    } else {
-                        records.put(family, cursor.getKey(key), SnapshotLayers.shareArray(cursor.getValue(value)));
-                    }
-                }
-            }
-            excerpts.put(family, new Excerpt.HeapExcerpt(records));
-        });
-        replaceLayers(rangesByFamily, excerpts);
+        try {
+            rangesByFamily.forEach((family, ranges) -> excerpts.put(family, getLayers().copyRecords(openCursors(family, ranges))));
+            replaceLayers(rangesByFamily, excerpts);
+        } catch (StorageException exception) {
+            excerpts.values().forEach(Excerpt::close);
+            throw exception;
+        }
     }
 
     @Override

@@ -23,6 +23,15 @@ final class Prefetch {
         }
     }
 
+    /** Loads the cache lines from {@code address} up to and including {@code address + byteCount}. */
+    static long loadLines(long address, int byteCount) {
+        long sum = NativeMemory.getByte(address + byteCount);
+        for (int position = 0; position < byteCount; position += CACHE_LINE_BYTES) {
+            sum += NativeMemory.getByte(address + position);
+        }
+        return sum;
+    }
+
     static int packCandidates(int startIndex, int endIndex) {
         return startIndex << Character.SIZE | endIndex;
     }

@@ -1,5 +1,6 @@
 package io.rangeview.storage.resident;
 
+import io.rangeview.codec.ByteSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +30,14 @@ record ReadView(long epoch, long includedEpoch, boolean isCaching) {
         return isCaching && leaf.getGapEpoch() <= epoch;
     }
 
-    /** Returns the overwritten version that the reader uses, if any. */
-    @Nullable
-    OldVersion findOldVersion(@Nullable Attachment attachment) {
-        OldVersion version = attachment == null ? null : attachment.oldVersions();
-        while (version != null && (version.epoch() > epoch || version.endEpoch() <= epoch)) {
-            version = version.older();
-        }
-        return version != null && (isCaching || (!version.isCached() && version.epoch() > includedEpoch))
-                ? version
-                : null;
+    /** Returns whether the reader may use an overwritten version of the record with {@code tag}. */
+    boolean mayUseOldVersion(long tag) {
+        return Tags.hasFlag(tag, Tags.OLD_VERSIONS) && Tags.getEpoch(tag) > epoch;
+    }
+
+    /** Returns the overwritten version of {@code key} that the reader uses, if any. */
+    VersionLog.@Nullable Version findOldVersion(LeafTree tree, ByteSlice key) {
+        VersionLog.Version version = tree.getVersions().findVersion(key, epoch);
+        return version != null && usesRecord(version.tag()) ? version : null;
     }
 }

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordFinder {
     /** The result of a search. */
     enum Outcome {
-        /** The value is in the caller's buffer, or in a new array of its length. */
-        COPIED,
-        /** The value is a whole array that nobody may change. */
-        SHARED,
+        /** The value is in the caller's buffer, or in a new array. */
+ FOUND,
         ABSENT,
         /** The range deletions and the tier decide. */
         UNKNOWN
@@ -29,32 +27,25 @@ final class RecordFinder {
             @Nullable ByteSlice value) {
         memory.health().checkUsable();
         LeafDirectory directory = tree.getDirectory();
-        try {
-            for (int attempt = 0; ; attempt++) {
-                long directoryStamp = directory.tryStartRead();
-                Leaf leaf = directory.findLeaf(key, true);
-                long stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
-                if (leaf != null
-                        && stamp != LeafLatch.NO_STAMP
-                        && (directory.validateRead(directoryStamp) || leaf.containsKey(key))) {
-                    Outcome outcome = tryReadLeaf(memory, leaf, stamp, key, view, buffer, value);
-                    if (outcome != null) {
-                        return outcome;
-                    }
+        for (int attempt = 0; ; attempt++) {
+            long directoryStamp = directory.tryStartRead();
+            Leaf leaf = directory.findLeaf(key, true);
+            long stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
+            if (leaf != null
+                    && stamp != LeafLatch.NO_STAMP
+                    && (directory.validateRead(directoryStamp) || leaf.containsKey(key))) {
+                Outcome outcome = tryReadLeaf(memory, leaf, stamp, key, view, buffer, value);
+                if (outcome != null) {
+                    return outcome;
                 }
-                memory.health().backOff(attempt);
             }
-        } catch (IllegalStateException exception) {
-            memory.health().checkUsable();
-            throw exception;
+            memory.health().backOff(attempt);
         }
     }
 
-    /** Returns the value of a found record in an array that the caller owns. */
-    static byte[] takeValue(Outcome outcome, ByteSlice value) {
-        return outcome == Outcome.COPIED && value.getLength() == value.getArray().length
-                ? value.getArray()
-                : value.toByteArray();
+    /** Returns a value that was found without a buffer in an array of its length. */
+    static byte[] takeValue(ByteSlice value) {
+        return value.getLength() == value.getArray().length ? value.getArray() : value.toByteArray();
     }
 
     static StorageException createChecksumFailure(long tag) {
@@ -76,54 +67,81 @@ final class RecordFinder {
             boolean isAbsent = view.usesGaps(leaf) && leaf.hasGapBefore(~index);
             return !leaf.validateRead(stamp) ? null : isAbsent ? Outcome.ABSENT : Outcome.UNKNOWN;
         }
+        LeafTree tree = leaf.getTree();
         long tag = leaf.getTag(index);
-        boolean isInPage = leaf.getCapacity(index) > 0;
-        if (!view.usesRecord(tag) || Tags.hasFlag(tag, Tags.DELETION) || !isInPage || value == null) {
-            Outcome outcome = readWithoutPage(leaf, index, tag, view, value);
+        if (!view.usesRecord(tag)) {
+            boolean isAbsent = Tags.hasFlag(tag, Tags.ABSENT_BEFORE) && view.usesGaps(leaf);
+            if (!leaf.validateRead(stamp)) {
+                return null;
+            }
+            return view.mayUseOldVersion(tag)
+                    ? tryReadOldVersion(memory, tree, key, view, value)
+                    : isAbsent ? Outcome.ABSENT : Outcome.UNKNOWN;
+        }
+        leaf.recordUse(index, 1);
+        if (Tags.hasFlag(tag, Tags.DELETION) || value == null) {
+            Outcome outcome = Tags.hasFlag(tag, Tags.DELETION) ? Outcome.ABSENT : Outcome.FOUND;
             return leaf.validateRead(stamp) ? outcome : null;
         }
-        long header = leaf.getHeader(index);
+        long recordAddress = leaf.getRecordAddress(index);
+        long header = RecordFormat.readHeader(recordAddress);
         int length = RecordFormat.getValueLength(header);
         byte[] target = length <= buffer.length ? buffer : new byte[length];
-        leaf.copyBytes(
-                leaf.getRecordOffset(index) + RecordFormat.HEADER_BYTES + RecordFormat.getKeyLength(header),
-                target,
-                0,
-                length);
+        NativeMemory.readBytes(recordAddress + RecordFormat.HEADER_BYTES + RecordFormat.getKeyLength(header), target, 0, length);
+        long freeCount = Tags.hasFlag(tag, Tags.EXTERNAL) ? tree.getOverflow().getFreeCount() : 0;
         if (!leaf.validateRead(stamp)) {
             return null;
         }
-        if (RecordFormat.createHeader(key, value.setBytes(target, 0, length)) != header) {
-            if (view.isInTier(tag)) {
-                return Outcome.UNKNOWN;
-            }
-            throw createChecksumFailure(tag);
+        if (RecordFormat.createHeader(tree.getStoredKey(key), value.setBytes(target, 0, length)) != header) {
+            return handleDamage(view, tag);
         }
-        leaf.recordUse(index, 1);
-        memory.compressor().decompressValue(tag, value);
-        return Outcome.COPIED;
+        return tryDecodeValue(memory, tree, view, tag, freeCount, value);
     }
 
-    private static Outcome readWithoutPage(Leaf leaf, int index, long tag, ReadView view, @Nullable ByteSlice value) {
-        Attachment attachment = leaf.getAttachment(index);
-        byte[] sharedValue;
-        if (view.usesRecord(tag)) {
-            leaf.recordUse(index, 1);
-            byte[] externalValue = attachment == null ? Attachment.NO_BYTES : attachment.value();
-            sharedValue = Tags.hasFlag(tag, Tags.DELETION) ? null : externalValue;
-        } else {
-            OldVersion version = view.findOldVersion(attachment);
-            if (version == null) {
-                return Tags.hasFlag(tag, Tags.ABSENT_BEFORE) && view.usesGaps(leaf) ? Outcome.ABSENT : Outcome.UNKNOWN;
-            }
-            sharedValue = version.value();
+    private static @Nullable Outcome tryReadOldVersion(
+            ResidentMemory memory, LeafTree tree, ByteSlice key, ReadView view, @Nullable ByteSlice value) {
+        VersionLog.Version version = view.findOldVersion(tree, key);
+        return version == null ? Outcome.UNKNOWN : tryReadVersion(memory, tree, view, version, value);
+    }
+
+    /** Makes {@code value} refer to the value of an old version. It returns null if the version's overflow record has been released. */
+    static @Nullable Outcome tryReadVersion(
+            ResidentMemory memory, LeafTree tree, ReadView view, VersionLog.Version version, @Nullable ByteSlice value) {
+        if (!RecordFormat.isIntact(version.record(), 0)) {
+            return handleDamage(view, version.tag());
         }
-        if (sharedValue == null) {
+        if (Tags.hasFlag(version.tag(), Tags.DELETION)) {
             return Outcome.ABSENT;
         }
-        if (value != null) {
-            value.setBytes(sharedValue, 0, sharedValue.length);
+        return value == null
+                ? Outcome.FOUND
+                : tryDecodeValue(memory, tree, view, version.tag(), version.freeCount(), RecordFormat.getStoredValue(version.record(), 0, value));
+    }
+
+    /** Replaces a stored value by the value. It returns null if the overflow record has been released since {@code freeCount}. */
+    private static @Nullable Outcome tryDecodeValue(
+            ResidentMemory memory, LeafTree tree, ReadView view, long tag, long freeCount, ByteSlice value) {
+        if (!Tags.hasFlag(tag, Tags.EXTERNAL)) {
+            memory.compressor().decompressValue(tag, value);
+            return Outcome.FOUND;
         }
-        return Outcome.SHARED;
+        OverflowPages.Content content = tree.getOverflow().tryReadRecord(RecordFormat.decodeLocation(value), freeCount, true);
+        if (content == null) {
+            return null;
+        }
+        byte[] bytes = content.value();
+        if (bytes == null || !content.isIntact()) {
+            return handleDamage(view, tag);
+        }
+        value.setBytes(bytes, 0, bytes.length);
+        return Outcome.FOUND;
+    }
+
+    /** The tier has the clean records, so only a damaged dirty one is an error. */
+    static Outcome handleDamage(ReadView view, long tag) {
+        if (view.isInTier(tag)) {
+            return Outcome.UNKNOWN;
+        }
+        throw createChecksumFailure(tag);
     }
 }

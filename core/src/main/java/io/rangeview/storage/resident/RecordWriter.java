@@ -5,7 +5,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.LeafTree.CachePolicy;
 import io.rangeview.storage.resident.StoreState.RangeDeletion;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the versions of one batch into leaves, while its thread has announced the epoch. It is not reused, because the garbage collector's
@@ -21,7 +20,7 @@ final class RecordWriter {
     private final Evictor evictor;
     private final long rangeDeletionBytes;
     private final GroupSearch search;
-    private final ByteSlice value = new ByteSlice(Attachment.NO_BYTES);
+    private final ByteSlice value = new ByteSlice(RecordFormat.NO_BYTES);
     private final WriteSet writes;
     private final long epoch;
     private long dirtyBytes;
@@ -43,7 +42,7 @@ final class RecordWriter {
             for (int index = firstIndex; index < endIndex; index++) {
                 search.addKey(
                         memory.getTree(writes.getFamily(index)),
-                        writes.getKey(index, new ByteSlice(Attachment.NO_BYTES)));
+                        writes.getKey(index, new ByteSlice(RecordFormat.NO_BYTES)));
             }
             search.findLeaves();
             for (int index = firstIndex; index < endIndex; index++) {
@@ -62,14 +61,16 @@ final class RecordWriter {
             return;
         }
         writes.getValue(index, value);
-        boolean isExternal = tree.isExternal(search.getKey(searchIndex).getLength(), value.getLength());
-        putVersion(tree, searchIndex, isExternal ? writes.shareValue(index) : null, kind == WriteSet.Kind.DELETE);
+        putVersion(tree, searchIndex, kind == WriteSet.Kind.DELETE);
     }
 
-    private void putVersion(LeafTree tree, int searchIndex, byte @Nullable [] externalValue, boolean isDeletion) {
+    private void putVersion(LeafTree tree, int searchIndex, boolean isDeletion) {
         ByteSlice key = search.getKey(searchIndex);
-        long header = externalValue == null ? RecordFormat.createHeader(key, value) : 0;
-        int recordBytes = externalValue == null ? RecordFormat.getSize(header) : 0;
+        boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
+        ByteSlice storedKey = tree.getStoredKey(key);
+        ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, value) : value;
+        long header = RecordFormat.createHeader(storedKey, storedValue);
+        int recordBytes = RecordFormat.getSize(header);
         Leaf leaf = search.latchLeaf(tree, searchIndex);
         int index = leaf.findPrefetchedKey(key);
         int usesPerWrite = tree.getPolicy() == CachePolicy.BY_KEY ? 1 : 0;
@@ -87,7 +88,7 @@ final class RecordWriter {
         int useCount = usesPerWrite;
         int spareBytes = 0;
         boolean isNewKey;
-        OldVersion oldVersions = null;
+        
         if (index < 0) {
             index = ~index;
             isNewKey = leaf.hasGapBefore(index);
@@ -106,55 +107,35 @@ final class RecordWriter {
             isNewKey = isCached
                     ? Tags.hasFlag(tag, Tags.DELETION) && !Tags.hasFlag(tag, Tags.BOUNDARY)
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
-            flags = (int) tag & Tags.GAP;
+            boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
+ flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
             useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + usesPerWrite);
             spareBytes = LeafTree.SPARE_BYTES;
-            oldVersions = collectOldVersions(leaf, index, versionEpoch, state);
-            if (isInPeriod && (oldVersions == null || oldVersions.endEpoch() != versionEpoch)) {
-                byteCount = Math.max(0, byteCount - countBytes(leaf, index));
+            // The pages of a released overflow record may stay in use for its neighbours.
+            if (isInPeriod && !isKept && !Tags.hasFlag(tag, Tags.EXTERNAL)) {
+                long replacedBytes = Leaf.SLOT_BYTES + RecordFormat.getSize(RecordFormat.readHeader(leaf.getRecordAddress(index)));
+                byteCount = Math.max(0, byteCount - replacedBytes);
             }
         }
         // During a bypass, the tier may have a key that a gap flag or a cached absence denies.
         isNewKey &= state.tier().bypasses().isEmpty();
         flags |= isDeletion ? Tags.DELETION | (isNewKey ? Tags.CACHED : 0) : (isNewKey ? Tags.NEW_KEY : 0);
-        leaf.setTag(index, Tags.createTag(versionEpoch, flags, useCount));
+        leaf.setTag(index, Tags.createTag(versionEpoch, flags | (isExternal ? Tags.EXTERNAL : 0), useCount));
         leaf.raiseMaxEpoch(versionEpoch);
-        if (externalValue == null) {
-            leaf.writeRecord(index, key, value, header, spareBytes);
-            tree.setAttachment(leaf, index, Attachment.withOldVersions(null, oldVersions));
-        } else {
-            leaf.makeExternal(index);
-            tree.setAttachment(leaf, index, new Attachment(key.toByteArray(), externalValue, oldVersions));
-        }
-        tree.unlatchLeaf(leaf);
+        leaf.writeRecord(index, storedKey, storedValue, header, spareBytes);
+        leaf.unlatch();
         dirtyBytes += byteCount;
     }
 
-    /** Returns the versions that snapshots still use once the record at {@code index} is overwritten at {@code endEpoch}. */
-    private @Nullable OldVersion collectOldVersions(Leaf leaf, int index, long endEpoch, StoreState state) {
-        Attachment attachment = leaf.getAttachment(index);
-        OldVersion versions = attachment == null ? null : OldVersion.pruneVersions(attachment.oldVersions(), state);
+    /** Moves the record at {@code index} to the version log if a snapshot uses it, and otherwise releases its overflow record. */
+    private static boolean tryKeepVersion(LeafTree tree, Leaf leaf, int index, ByteSlice key, long endEpoch, StoreState state) {
         long tag = leaf.getTag(index);
-        long oldEpoch = Tags.getEpoch(tag);
-        boolean isCached = Tags.hasFlag(tag, Tags.CACHED);
-        if (Tags.hasFlag(tag, Tags.BOUNDARY) || !state.shouldKeepVersion(oldEpoch, endEpoch, isCached)) {
-            return versions;
+        if (!tree.getVersions().shouldKeepVersion(tag, endEpoch, state)) {
+            leaf.releaseOverflowRecord(index);
+            return false;
         }
-        if (Tags.hasFlag(tag, Tags.DELETION)) {
-            return new OldVersion(oldEpoch, endEpoch, null, isCached, versions);
-        }
-        if (attachment != null && attachment.key() != null) {
-            return new OldVersion(oldEpoch, endEpoch, attachment.value(), isCached, versions);
-        }
-        var oldValue = new ByteSlice(Attachment.NO_BYTES);
-        if (!leaf.tryCopyRecord(index, new ByteSlice(Attachment.NO_BYTES), oldValue)) {
-            if (!isCached && state.isVersionRequired(oldEpoch, endEpoch)) {
-                throw RecordFinder.createChecksumFailure(tag);
-            }
-            return versions;
-        }
-        memory.compressor().decompressValue(tag, oldValue);
-        return new OldVersion(oldEpoch, endEpoch, oldValue.toByteArray(), isCached, versions);
+        tree.getVersions().addVersion(RecordFormat.hashKey(key), tag, endEpoch, leaf.getRecordAddress(index));
+        return true;
     }
 
     private void deleteRange(LeafTree tree, KeyRange keys) {
@@ -183,23 +164,16 @@ final class RecordWriter {
     private void deleteRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
         long tag = leaf.getTag(index);
         long versionEpoch = Math.max(epoch, Tags.getEpoch(tag));
-        OldVersion oldVersions = collectOldVersions(leaf, index, versionEpoch, state);
-        byte[] recordKey = leaf.getKey(index);
-        leaf.setTag(index, Tags.createTag(versionEpoch, ((int) tag & Tags.GAP) | Tags.DELETION | Tags.CACHED, 0));
-        if (leaf.getCapacity(index) == 0) {
-            tree.setAttachment(leaf, index, new Attachment(recordKey, Attachment.NO_BYTES, oldVersions));
-        } else {
-            var key = new ByteSlice(recordKey);
-            value.setBytes(Attachment.NO_BYTES, 0, 0);
-            leaf.writeRecord(index, key, value, RecordFormat.createHeader(key, value), 0);
-            tree.setAttachment(leaf, index, Attachment.withOldVersions(null, oldVersions));
-        }
+        var key = new ByteSlice(leaf.getKey(index));
+        boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
+        boolean isExternal = tree.isExternal(key.getLength(), 0);
+        int flags = ((int) tag & Tags.GAP)
+                | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0)
+                | (isExternal ? Tags.EXTERNAL : 0);
+        leaf.setTag(index, Tags.createTag(versionEpoch, flags | Tags.DELETION | Tags.CACHED, 0));
+        ByteSlice storedKey = tree.getStoredKey(key);
+        ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, new ByteSlice()) : new ByteSlice();
+        leaf.writeRecord(index, storedKey, storedValue, RecordFormat.createHeader(storedKey, storedValue), 0);
     }
 
-    private static long countBytes(Leaf leaf, int index) {
-        Attachment attachment = leaf.getAttachment(index);
-        return attachment != null && attachment.key() != null
-                ? RECORD_OVERHEAD_BYTES + attachment.getExternalBytes()
-                : Leaf.SLOT_BYTES + RecordFormat.getSize(leaf.getHeader(index));
-    }
 }

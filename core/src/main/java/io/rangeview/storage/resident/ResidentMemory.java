@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * The structures that all readers and writers of one store share.
  *
- * @param maxExternalBytes above which a tree caches no record that is on the heap
+ * @param excerptPages hold the records of narrowed snapshots
+ * @param maxCachedRecordBytes above which a loaded record is not cached
  */
 record ResidentMemory(
         StoreHealth health,
@@ -16,24 +17,24 @@ record ResidentMemory(
         Epochs epochs,
         RowCompressor compressor,
         List<LeafTree> trees,
-        long maxExternalBytes) {
+        OverflowPages excerptPages,
+ long maxCachedRecordBytes) {
 
-    static ResidentMemory create(ResidentOptions options, long tierEpoch) {
+    static ResidentMemory create(ResidentOptions options, PageAllocator allocator, long tierEpoch) {
         var health = new StoreHealth();
-        var pool = new PagePool(
-                options.pageBytes(),
-                options.capacityBytes(),
-                !options.environment().isSimulated());
+        var pool = new PagePool(allocator, options.capacityBytes());
+        var epochs = new Epochs(health, tierEpoch);
         List<LeafTree> trees = Arrays.stream(Family.values())
-                .map(family -> new LeafTree(family, getPolicy(family, options), pool, health))
+                .map(family -> new LeafTree(family, getPolicy(family, options), pool, epochs, health, options.checkpointBytes()))
                 .toList();
         return new ResidentMemory(
                 health,
                 pool,
-                new Epochs(health, tierEpoch),
+                epochs,
                 new RowCompressor(options.capacityBytes()),
                 trees,
-                options.checkpointBytes());
+                new OverflowPages(pool),
+                options.checkpointBytes() / 2);
     }
 
     LeafTree getTree(Family family) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sizes of a {@link ResidentStore}, and what it takes from its environment.
  *
- * @param capacityBytes of pages. They hold the cache and the unflushed writes, which take up to three times {@code checkpointBytes}
+ * @param capacityBytes of pages. They hold the cache, the old versions and the unflushed writes
  * @param maxCapacityBytes up to which {@link ResidentStore#adjustCache} raises the capacity
  * @param checkpointBytes the unflushed bytes that start a checkpoint. Writers wait at as many again
  * @param checkpointAgeNanos the age of an unflushed write that starts one
@@ -28,7 +28,7 @@ public record ResidentOptions(
     /**
      * @param checkpointExecutor runs one checkpoint at a time
      * @param loadExecutor runs {@link io.rangeview.storage.ResidentAccess#loadInterval}, which blocks on the disk
-     * @param isSimulated whether all runs on one thread. Then a caller runs the checkpoint that it waits for, and pages are on the heap
+     * @param isSimulated whether all runs on one thread. Then a caller runs the checkpoint that it waits for
      * @param spillDirectory is null if snapshots cannot be spilled
      */
     public record Environment(
@@ -42,9 +42,7 @@ public record ResidentOptions(
     public record SpillDirectory(Path path, LongSupplier availableBytes) {}
 
     public ResidentOptions {
-        if (Integer.bitCount(pageBytes) != 1 || pageBytes < 256 || pageBytes > 32 << 10) {
-            throw new IllegalArgumentException("pageBytes must be a power of two from 256 to 32768, got " + pageBytes);
-        }
+        
         if (checkpointBytes <= 0) {
             throw new IllegalArgumentException("checkpointBytes must be positive, got " + checkpointBytes);
         }

@@ -64,12 +64,17 @@ public final class ResidentStore implements MemoryLayer {
     private long refreshedFlushNumber;
     private long tickCount;
 
-    /** Takes over {@code tier}. */
+    /** Takes over {@code tier}, and shares its pages with no other store. */
     public ResidentStore(DiskTier tier, ResidentOptions options) {
+        this(tier, options, new PageAllocator(options.pageBytes(), options.environment().isSimulated()));
+    }
+
+    /** Takes over {@code tier}. It adds its capacity to {@code allocator}, and may use what that has free. */
+    public ResidentStore(DiskTier tier, ResidentOptions options, PageAllocator allocator) {
         this.tier = tier;
         this.options = options;
         try (TierSnapshot snapshot = tier.getSnapshot()) {
-            this.memory = ResidentMemory.create(options, snapshot.getEpoch());
+            this.memory = ResidentMemory.create(options, allocator, snapshot.getEpoch());
         }
         this.evictor = new Evictor(memory);
         this.checkpointer = new Checkpointer(memory, tier, evictor, options);
@@ -178,7 +183,7 @@ public final class ResidentStore implements MemoryLayer {
 
     @Override
     public boolean exceedsScanCache() {
-        return getDiskBytes() > memory.pool().getCapacityBytes() - 2 * options.checkpointBytes();
+        return getDiskBytes() > memory.pool().getAvailableBytes() - 2 * options.checkpointBytes();
     }
 
     @Override
@@ -274,9 +279,12 @@ public final class ResidentStore implements MemoryLayer {
         if (options.isReadByKey()) {
             warmer.handleTick();
         }
-        memory.changeLeaves(evictor::evictInBackground);
+        memory.changeLeaves(() -> {
+            memory.trees().forEach(tree -> tree.getVersions().handleTick());
+            evictor.evictInBackground();
+        });
         if (++tickCount % TICKS_PER_CLEANUP == 0) {
-            memory.changeLeaves(evictor::releaseAttachments);
+            
             memory.epochs().removeEvictableRangeDeletions();
         }
     }
@@ -285,7 +293,7 @@ public final class ResidentStore implements MemoryLayer {
     public void close() {
         checkpointer.flushAndStop();
         memory.health().markClosed();
-        memory.pool().close();
+        
         memory.compressor().close();
         tier.close();
     }

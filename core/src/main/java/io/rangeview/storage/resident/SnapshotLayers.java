@@ -5,7 +5,6 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.TierSnapshot;
-import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.LeafTree.CachePolicy;
 import io.rangeview.storage.resident.RecordFinder.Outcome;
 import java.util.List;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * reference. Thread-safe.
  */
 final class SnapshotLayers {
-    private static final Excerpt EMPTY_EXCERPT = new Excerpt.HeapExcerpt(new WriteSet());
 
     private final ResidentMemory memory;
     private final TierLoader loader;
@@ -69,6 +67,11 @@ final class SnapshotLayers {
         return excerpts != null;
     }
 
+    /** Copies the records of {@code cursors}, whose keys ascend. */
+    Excerpt copyRecords(List<BatchCursor> cursors) {
+        return new PagedExcerpt(memory.excerptPages(), cursors);
+    }
+
     TierSnapshot getTier() {
         return tier;
     }
@@ -79,13 +82,13 @@ final class SnapshotLayers {
 
     byte @Nullable [] readValue(Family family, byte[] key) {
         var keySlice = new ByteSlice(key);
-        var value = new ByteSlice(Attachment.NO_BYTES);
+        var value = new ByteSlice(RecordFormat.NO_BYTES);
         boolean isCaching = view.isCaching()
                 && memory.getTree(family).getPolicy() != CachePolicy.NONE
                 && !state.isBypassed(family, keySlice);
         Outcome outcome = findRecord(family, keySlice, isCaching ? view : view.withoutCache(), value);
         return switch (outcome) {
-            case COPIED, SHARED -> loader.takeValue(tier, family, key, outcome, value);
+            case FOUND -> loader.takeValue(tier, family, key, value);
             case ABSENT -> null;
             case UNKNOWN -> {
                 if (state.isKeyDeleted(family, keySlice, view.includedEpoch(), view.epoch())) {
@@ -123,9 +126,11 @@ final class SnapshotLayers {
 
     /** Returns the records and deletions that the tier lacks. */
     BatchCursor openChangedRecords(Family family, Scan scan) {
-        return excerpts == null
-                ? new LeafCursor(memory, memory.getTree(family), view.withoutCache(), scan)
-                : excerpts.getOrDefault(family, EMPTY_EXCERPT).openCursor(scan);
+        if (excerpts == null) {
+            return new LeafCursor(memory, memory.getTree(family), view.withoutCache(), scan);
+        }
+        Excerpt excerpt = excerpts.get(family);
+        return (excerpt == null ? copyRecords(List.of()) : excerpt).openCursor(scan);
     }
 
     List<KeyRange> listDeletedRanges(Family family, KeyRange keys) {
@@ -151,7 +156,7 @@ final class SnapshotLayers {
 
     private Outcome findRecord(Family family, ByteSlice key, ReadView keyView, ByteSlice value) {
         if (excerpts == null) {
-            return RecordFinder.findRecord(memory, memory.getTree(family), key, keyView, Attachment.NO_BYTES, value);
+            return RecordFinder.findRecord(memory, memory.getTree(family), key, keyView, RecordFormat.NO_BYTES, value);
         }
         byte[] start = key.toByteArray();
         BatchCursor cursor = openChangedRecords(family, new Scan(start, KeyRange.getSuccessor(start), false, false));
@@ -163,6 +168,6 @@ final class SnapshotLayers {
         }
         byte[] array = shareArray(cursor.getValue(value));
         value.setBytes(array, 0, array.length);
-        return Outcome.SHARED;
+        return Outcome.FOUND;
     }
 }

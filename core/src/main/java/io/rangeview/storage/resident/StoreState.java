@@ -75,15 +75,33 @@ record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
         return index < pins.length && pins[index].epoch < endEpoch && pins[index].includedEpoch < versionEpoch;
     }
 
-    /** Returns whether an overwritten version is required, or saves a recent snapshot a read of its tier. */
-    boolean shouldKeepVersion(long versionEpoch, long endEpoch, boolean isCached) {
-        for (int index = findFirstPin(versionEpoch); index < pins.length && pins[index].epoch < endEpoch; index++) {
-            Pin pin = pins[index];
-            if ((!isCached && pin.includedEpoch < versionEpoch) || (pin.isCaching && !pin.isObsolete(this))) {
-                return true;
+    /** Returns what the snapshots need of the version with {@code tag}, which was overwritten at {@code endEpoch}. */
+    VersionLog.Use findVersionUse(long tag, long endEpoch) {
+        long versionEpoch = Tags.getEpoch(tag);
+        if (pins.length == 0 || pins[pins.length - 1].epoch < versionEpoch || Tags.hasFlag(tag, Tags.BOUNDARY)) {
+            return VersionLog.Use.NONE;
+        }
+        if (!Tags.hasFlag(tag, Tags.CACHED) && isVersionRequired(versionEpoch, endEpoch)) {
+            return VersionLog.Use.REQUIRED;
+        }
+        for (int index = findFirstPin(endEpoch) - 1;
+                index >= 0 && pins[index].epoch >= versionEpoch && !pins[index].isObsolete(this);
+                index--) {
+            if (pins[index].isCaching) {
+                return VersionLog.Use.OPTIONAL;
             }
         }
-        return false;
+        return VersionLog.Use.NONE;
+    }
+
+    /** Returns whether a snapshot may see a version that ended at {@code endEpoch} or earlier. */
+    boolean hasPinBefore(long endEpoch) {
+        return pins.length > 0 && pins[0].epoch < endEpoch;
+    }
+
+    /** Returns false if no snapshot sees an old version of the record with {@code tag}. */
+    boolean mayUseOldVersions(long tag) {
+        return Tags.hasFlag(tag, Tags.OLD_VERSIONS) && hasPinBefore(Tags.getEpoch(tag));
     }
 
     /** Returns whether every reader that sees a current version of {@code versionEpoch} also finds it in its tier. */

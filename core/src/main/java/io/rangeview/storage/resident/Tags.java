@@ -1,6 +1,6 @@
 package io.rangeview.storage.resident;
 
-/** The <em>tag</em> in a record's slot: epoch (48 bits), dictionary id (8), use count (2) and flags (6). */
+/** The <em>tag</em> in a record's slot: epoch (46 bits), dictionary id (8), use count (2) and flags (8). */
 final class Tags {
     /** The record states that its key has no value. */
     static final int DELETION = 1;
@@ -20,15 +20,21 @@ final class Tags {
     /** The key had no value before the record's flush period. So a deletion in that period need not be checkpointed. */
     static final int NEW_KEY = 32;
 
+    /** The record's value is in {@link OverflowPages}. */
+    static final int EXTERNAL = 64;
+
+    /** The {@link VersionLog} may have versions of the key. */
+    static final int OLD_VERSIONS = 128;
+
     static final int MAX_USE_COUNT = 3;
     static final int NO_DICTIONARY = 0;
 
     /** The dictionary id of an uncompressed value that compression did not shrink. */
     static final int INCOMPRESSIBLE = 255;
 
-    private static final int USE_SHIFT = 6;
-    private static final int DICTIONARY_SHIFT = 8;
-    private static final int EPOCH_SHIFT = 16;
+    private static final int USE_SHIFT = 8;
+    private static final int DICTIONARY_SHIFT = 10;
+    private static final int EPOCH_SHIFT = 18;
 
     private Tags() {}
 

@@ -37,6 +37,9 @@ final class TierLoader {
     private static final double MIN_SLOW_READ_FRACTION = 0.25;
     private static final double SMOOTHING_FACTOR = 1.0 / 128;
 
+    /** Loads end once about 99% of their keys are resident. */
+    private static final int HITS_PER_FAST_READ = 32;
+
     private final ResidentMemory memory;
     private final DiskTier tier;
     private final LoadInstaller installer;
@@ -79,14 +82,14 @@ final class TierLoader {
 
     byte @Nullable [] readLatest(Family family, byte[] key) {
         var keySlice = new ByteSlice(key);
-        var value = new ByteSlice(Attachment.NO_BYTES);
+        var value = new ByteSlice(RecordFormat.NO_BYTES);
         if (memory.getTree(family).getPolicy() == CachePolicy.NONE) {
             return readUncached(family, key, keySlice, value);
         }
-        Outcome outcome = findLatest(family, keySlice, Attachment.NO_BYTES, value);
+        Outcome outcome = findLatest(family, keySlice, RecordFormat.NO_BYTES, value);
         if (outcome != Outcome.UNKNOWN) {
             recordPointHit(family);
-            return outcome == Outcome.ABSENT ? null : RecordFinder.takeValue(outcome, value);
+            return outcome == Outcome.ABSENT ? null : RecordFinder.takeValue(value);
         }
         try (TierSnapshot snapshot = tier.getSnapshot()) {
             return loadRecord(snapshot, family, key);
@@ -105,11 +108,9 @@ final class TierLoader {
     }
 
     /** Returns the value of a resident record in an array that the caller owns. */
-    byte[] takeValue(TierSnapshot snapshot, Family family, byte[] key, Outcome outcome, ByteSlice value) {
-        if (family == Family.LARGE_CELLS && outcome == Outcome.SHARED && snapshot.isReference(value.getArray())) {
-            return snapshot.resolveLargeCell(key, value.getArray());
-        }
-        return RecordFinder.takeValue(outcome, value);
+    byte[] takeValue(TierSnapshot snapshot, Family family, byte[] key, ByteSlice value) {
+        byte[] array = RecordFinder.takeValue(value);
+        return family == Family.LARGE_CELLS && snapshot.isReference(array) ? snapshot.resolveLargeCell(key, array) : array;
     }
 
     void prefetchRows(List<byte[]> keys) {
@@ -135,13 +136,14 @@ final class TierLoader {
     void loadRows(KeyBatch keys, KeyBatch missingKeys, LoadCallback callback) {
         missingKeys.clearKeys();
         List<byte[]> loadedKeys = new ArrayList<>();
-        var key = new ByteSlice(Attachment.NO_BYTES);
+        var key = new ByteSlice(RecordFormat.NO_BYTES);
         for (int index = 0; index < keys.getKeyCount(); index++) {
             if (!isRowResident(keys.getKey(index, key))) {
                 missingKeys.addKey(key.getArray(), key.getOffset(), key.getLength());
                 loadedKeys.add(key.toByteArray());
             }
         }
+        slowReadFraction *= Math.pow(1 - SMOOTHING_FACTOR / HITS_PER_FAST_READ, keys.getKeyCount() - loadedKeys.size());
         if (loadedKeys.isEmpty()) {
             callback.handleLoadEnd(null);
             return;
@@ -153,7 +155,8 @@ final class TierLoader {
             @Override
             public void handleValues(List<byte @Nullable []> values) {
                 snapshot.close();
-                recordRowReads(loadedKeys.size(), startNanos);
+                // The rows of a queued read all wait for the whole batch.
+                loadedKeys.forEach(_ -> recordRowReads(1, startNanos));
                 StorageException failure = null;
                 try {
                     installRows(source, loadedKeys, values);
@@ -211,7 +214,7 @@ final class TierLoader {
     }
 
     private boolean isRowResident(ByteSlice key) {
-        return findLatest(Family.ROWS, key, Attachment.NO_BYTES, null) != Outcome.UNKNOWN;
+        return findLatest(Family.ROWS, key, RecordFormat.NO_BYTES, null) != Outcome.UNKNOWN;
     }
 
     /** Takes the tier's snapshot first, because only one from before the search can resolve a resident reference. */
@@ -221,9 +224,9 @@ final class TierLoader {
             try (TierSnapshot snapshot = tier.getSnapshot()) {
                 var view = new ReadView(ReadView.LATEST_EPOCH, snapshot.getEpoch(), false);
                 Outcome outcome = RecordFinder.findRecord(
-                        memory, memory.getTree(family), keySlice, view, Attachment.NO_BYTES, value);
+                        memory, memory.getTree(family), keySlice, view, RecordFormat.NO_BYTES, value);
                 if (outcome != Outcome.UNKNOWN) {
-                    return outcome == Outcome.ABSENT ? null : takeValue(snapshot, family, key, outcome, value);
+                    return outcome == Outcome.ABSENT ? null : takeValue(snapshot, family, key, value);
                 }
                 StoreState state = memory.getState();
                 if (state.tier().evictableEpoch() <= snapshot.getEpoch()) {

@@ -160,7 +160,7 @@ class ResidentModelTest {
             assertThat(memory.getState().tier().rangeDeletions()).isEmpty();
             assertThat(memory.getState().tier().bypasses()).isEmpty();
             assertThat(memory.pool().getUsedBytes()).isEqualTo((long) Family.values().length * pageBytes);
-            assertThat(memory.trees()).allMatch(tree -> tree.getExternalBytes() == 0 && tree.countQueuedLeaves() == 0);
+            assertThat(memory.trees()).allMatch(tree -> tree.getVersions().getByteCount() == 0);
         }
 
         private void runAction() {

@@ -19,8 +19,6 @@ import io.rangeview.storage.StoreContract;
 import io.rangeview.storage.StoreModel;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -396,11 +394,9 @@ class ResidentStoreTest extends StoreContract {
         var key = new ByteSlice(encodeKey(id));
         LeafTree tree = store.getMemory().getTree(Family.ROWS);
         Leaf leaf = tree.latchLeaf(key);
-        PagePool pool = store.getMemory().pool();
-        MemorySegment chunk = pool.getChunk(leaf.getPageIndex());
-        long offset = pool.getOffset(leaf.getPageIndex()) + leaf.getRecordOffset(leaf.findKey(key)) + 100L;
-        chunk.set(ValueLayout.JAVA_BYTE, offset, (byte) (chunk.get(ValueLayout.JAVA_BYTE, offset) ^ 1));
-        tree.unlatchLeaf(leaf);
+        long address = leaf.getRecordAddress(leaf.findKey(key)) + 100;
+        NativeMemory.setInt(address, NativeMemory.getInt(address) ^ 1);
+        leaf.unlatch();
     }
 
     private static byte[] encodeKey(int id) {
