@@ -19,6 +19,7 @@ public final class NativeRegion implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment memory;
 
+    @SuppressWarnings("MustBeClosedChecker") // close() closes it.
     public NativeRegion(long byteCount) {
         this(byteCount, Arena.ofShared());
     }

@@ -17,7 +17,7 @@ import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeIdentity;
 import io.rangeview.storage.ChecksummedFile;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.transport.Transport;

@@ -4,7 +4,7 @@ import io.rangeview.admin.DiskStatistics;
 import io.rangeview.server.config.MemoryBudget;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.storage.CorruptionException;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.storage.space.DiskReservations;

@@ -13,7 +13,7 @@ import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.server.directory.NodeCloner;
 import io.rangeview.server.directory.NodeMover;
 import io.rangeview.storage.ChecksummedFile;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.storage.log.RaftLogOptions;
 import io.rangeview.storage.log.SegmentedRaftLog;
 import io.rangeview.table.command.StoredSchemas;

@@ -34,7 +34,7 @@ final class CapacityControl {
         return pool.getCapacityBytes() > minBytes || needsMoreMemory();
     }
 
-    /** See {@link io.rangeview.storage.MemoryLayer#adjustCache}. */
+    /** See {@link ResidentStore#adjustCache}. */
     void adjustCapacity(long spareBytes) {
         long capacityBytes = pool.getCapacityBytes();
         if (spareBytes < 0 && capacityBytes > minBytes) {

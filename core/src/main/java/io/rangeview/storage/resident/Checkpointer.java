@@ -230,7 +230,6 @@ final class Checkpointer {
         if (memory.getState().tier().evictableEpoch() < pin.epoch()) {
             memory.epochs().completeCheckpoint(pin);
             ThreadPriority.runInForeground(() -> memory.changeLeaves(() -> {
-                
                 evictor.sweepWrittenRecords();
                 memory.epochs().removeEvictableRangeDeletions();
             }));

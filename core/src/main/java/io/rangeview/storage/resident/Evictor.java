@@ -37,6 +37,9 @@ final class Evictor {
     private int handTreeIndex;
     private byte[] handKey = RecordFormat.NO_BYTES;
 
+    /** Whether the leaf before the hand ends in a known gap. */
+    private boolean followsKnownGap;
+
     /** No leaf has garbage of this epoch or an older one. Only the checkpoints use it. */
     private long sweptEpoch;
 
@@ -93,7 +96,8 @@ final class Evictor {
             for (int pageIndex = allocator.getTouchedPageCount() - 1; pageIndex >= pageLimit; pageIndex--) {
                 Leaf leaf = allocator.findLeaf(pageIndex);
                 if (leaf != null && leaf.tryLatch()) {
-                    if (leaf.getPageIndex() == pageIndex && leaf.getTree().getPool().equals(pool)) {
+                    if (leaf.getPageIndex() == pageIndex
+                            && leaf.getTree().getPool().equals(pool)) {
                         leaf.movePage();
                     }
                     leaf.unlatch();
@@ -102,7 +106,6 @@ final class Evictor {
             allocator.releaseSurplusPages();
         }
     }
-
 
     /** Drops the written records that a checkpoint has made evictable, and that nobody is likely to read. */
     void sweepWrittenRecords() {
@@ -146,7 +149,8 @@ final class Evictor {
     }
 
     /** @param keepsUsedDeletion whether a deletion within a gap stays while its old versions save a snapshot a read of its tier */
-    private static boolean tryEvictRecord(LeafTree tree, Leaf leaf, int index, StoreState state, boolean keepsUsedDeletion) {
+    private static boolean tryEvictRecord(
+            LeafTree tree, Leaf leaf, int index, StoreState state, boolean keepsUsedDeletion) {
         long tag = leaf.getTag(index);
         if (!(Tags.hasFlag(tag, Tags.CACHED) || state.isEvictable(Tags.getEpoch(tag)))) {
             return false;
@@ -223,7 +227,7 @@ final class Evictor {
     private static void dropGarbage(LeafTree tree, Leaf leaf, int keptIndex, StoreState state) {
         for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
             if (index != keptIndex && isGarbage(tree, leaf, index)) {
- tryEvictRecord(tree, leaf, index, state, true);
+                tryEvictRecord(tree, leaf, index, state, true);
             }
         }
     }
@@ -250,7 +254,6 @@ final class Evictor {
         return !Tags.hasFlag(tag, Tags.GAP) && !leaf.hasGapBefore(index);
     }
 
-
     private void advanceHand(long maxStepCount) {
         if (handLock.tryLock()) {
             try {
@@ -269,17 +272,20 @@ final class Evictor {
         StoreState state = memory.getState();
         leaf.foldUseMask();
         leaf.replacedRowCount = 0;
-        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+        for (int index = 0; index < leaf.getRecordCount(); index++) {
             long tag = leaf.getTag(index);
             int useCount = Tags.getUseCount(tag);
             leaf.setTag(index, Tags.withUseCount(tag, Math.max(0, useCount - 1)));
             boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
-            if (isGarbage(tree, leaf, index)) {
- tryEvictRecord(tree, leaf, index, state, useCount > 0);
-            } else if (useCount == 0 && !hasShrunk) {
-                evictUnusedRecord(tree, leaf, index, state);
-            }
+            boolean isEvicted = isGarbage(tree, leaf, index)
+                    ? tryEvictRecord(tree, leaf, index, state, useCount > 0)
+                    : useCount == 0
+                            && !hasShrunk
+                            && !splitsInterval(tree, leaf, index)
+                            && evictUnusedRecord(tree, leaf, index, state);
+            index -= isEvicted ? 1 : 0;
         }
+        followsKnownGap = leaf.hasGapBefore(leaf.getRecordCount());
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
         leaf.unlatch();
@@ -289,12 +295,18 @@ final class Evictor {
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }
 
+    /** A scan that misses one key reads the disk. So a cached interval is evicted from its start, and not from within. */
+    private boolean splitsInterval(LeafTree tree, Leaf leaf, int index) {
+        return tree.getPolicy() == CachePolicy.BY_SCAN && leaf.hasGapBefore(index) && (index > 0 || followsKnownGap);
+    }
+
     /** Compresses a clean row that is read by key, and returns whether it has shrunk. */
     private boolean tryCompressRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
         long tag = leaf.getTag(index);
         if (Tags.getDictionaryId(tag) != Tags.NO_DICTIONARY
                 || leaf.getCapacity(index) < MIN_COMPRESSED_BYTES
-                || Tags.hasFlag(tag, Tags.DELETION | Tags.EXTERNAL) || !(Tags.hasFlag(tag, Tags.CACHED)
+                || Tags.hasFlag(tag, Tags.DELETION | Tags.EXTERNAL)
+                || !(Tags.hasFlag(tag, Tags.CACHED)
                         || Tags.getEpoch(tag) <= state.tier().evictableEpoch())
                 || tree.getFamily() != Family.ROWS
                 || tree.getPolicy() != CachePolicy.BY_KEY
@@ -304,7 +316,8 @@ final class Evictor {
         byte[] record = RecordFormat.copyRecord(leaf.getRecordAddress(index));
         ByteSlice key = RecordFormat.getStoredKey(record, 0, new ByteSlice());
         ByteSlice value = RecordFormat.getStoredValue(record, 0, new ByteSlice());
-        int dictionaryId = RecordFormat.isIntact(record, 0) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
+        int dictionaryId =
+                RecordFormat.isIntact(record, 0) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
         long newTag = Tags.withDictionaryId(tag, dictionaryId);
         leaf.setTag(index, newTag);
         if (!Tags.isCompressed(newTag)) {

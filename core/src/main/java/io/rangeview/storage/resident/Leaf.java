@@ -1,6 +1,5 @@
 package io.rangeview.storage.resident;
 
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import java.util.Arrays;
@@ -63,6 +62,7 @@ final class Leaf extends LeafLatch {
     }
 
     /** Removes all records, without releasing their overflow records, and sets new bounds. */
+    @SuppressWarnings("ReferenceEquality")
     void clearRecords(byte[] newLowKey, byte @Nullable [] newHighKey) {
         recordCount = 0;
         firstRecordOffset = tree.getPool().getPageBytes();
@@ -102,7 +102,10 @@ final class Leaf extends LeafLatch {
         foldUseMask();
         var copy = new Leaf(tree, lowKey, highKey);
         NativeMemory.copyBytes(address, copy.address, recordCount * SLOT_BYTES);
-        NativeMemory.copyBytes(address + firstRecordOffset, copy.address + firstRecordOffset, copy.firstRecordOffset - firstRecordOffset);
+        NativeMemory.copyBytes(
+                address + firstRecordOffset,
+                copy.address + firstRecordOffset,
+                copy.firstRecordOffset - firstRecordOffset);
         copy.recordCount = recordCount;
         copy.hasLeadingGap = hasLeadingGap;
         copy.gapEpoch = gapEpoch;
@@ -134,7 +137,7 @@ final class Leaf extends LeafLatch {
             NativeMemory.setChar(getSlot(index) + RECORD_OFFSET, firstRecordOffset);
         }
         copyRun(source, runOffset, runBytes);
-        
+
         for (int index = firstIndex; index < recordCount && prefixLength != source.prefixLength; index++) {
             NativeMemory.setInt(getSlot(index), computeStoredHead(index));
         }
@@ -293,11 +296,6 @@ final class Leaf extends LeafLatch {
         return getKeyPrefix(index, Integer.MAX_VALUE);
     }
 
-
-
-
-
-
     /** Adds a slot without a record. The page must have {@link #SLOT_BYTES} free, and the caller sets the tag and the record. */
     void insertSlot(int index, ByteSlice key) {
         foldUseMask();
@@ -305,7 +303,8 @@ final class Leaf extends LeafLatch {
         if (index < recordCount) {
             NativeMemory.copyBytes(slot, slot + SLOT_BYTES, (recordCount - index) * SLOT_BYTES);
         }
-        NativeMemory.setInt(slot, computeHead(key.getArray(), key.getOffset() + prefixLength, key.getLength() - prefixLength));
+        NativeMemory.setInt(
+                slot, computeHead(key.getArray(), key.getOffset() + prefixLength, key.getLength() - prefixLength));
         NativeMemory.setInt(slot + RECORD_OFFSET, 0);
         recordCount++;
         usedBytes += SLOT_BYTES;
@@ -350,7 +349,6 @@ final class Leaf extends LeafLatch {
         NativeMemory.writeBytes(recordAddress + RecordFormat.HEADER_BYTES + key.getLength(), value);
     }
 
-
     /** Notes a read of the slots from {@code firstIndex} on. It needs no latch. */
     void recordUse(int firstIndex, int slotCount) {
         long bits = slotCount >= Long.SIZE ? -1 : Long.rotateLeft((1L << slotCount) - 1, firstIndex);
@@ -391,10 +389,10 @@ final class Leaf extends LeafLatch {
     }
 
     LeafTree getTree() {
- return tree;
- }
+        return tree;
+    }
 
- int getPageIndex() {
+    int getPageIndex() {
         return pageIndex;
     }
 
@@ -460,7 +458,6 @@ final class Leaf extends LeafLatch {
         return key;
     }
 
-
     private int compareKey(int index, ByteSlice key) {
         return RecordFormat.compareKey(getRecordAddress(index), key, prefixLength, tree.getOverflow());
     }
@@ -472,7 +469,8 @@ final class Leaf extends LeafLatch {
             byte[] key = getKeyPrefix(index, prefixLength + Integer.BYTES);
             return computeHead(key, prefixLength, key.length - prefixLength);
         }
-        return (int) (NativeMemory.getBigEndianLong(recordAddress + RecordFormat.HEADER_BYTES + prefixLength) >>> Integer.SIZE);
+        return (int) (NativeMemory.getBigEndianLong(recordAddress + RecordFormat.HEADER_BYTES + prefixLength)
+                >>> Integer.SIZE);
     }
 
     /** Pads a suffix of fewer than four bytes with zeros. */

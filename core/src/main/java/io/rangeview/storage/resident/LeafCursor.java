@@ -1,13 +1,13 @@
 package io.rangeview.storage.resident;
 
-import io.rangeview.storage.resident.RecordFinder.Outcome;
-import io.rangeview.schema.KeyRange;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteSlice;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Scan;
+import io.rangeview.storage.resident.RecordFinder.Outcome;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,11 +129,11 @@ final class LeafCursor extends BatchCursor {
                 // The first validation bounds the size of the copy.
                 if (leaf.validateRead(stamp)) {
                     copyRecords(leaf);
- long freeCount = hasIndirectRecord ? tree.getOverflow().getFreeCount() : 0;
- if (leaf.validateRead(stamp)) {
+                    long freeCount = hasIndirectRecord ? tree.getOverflow().getFreeCount() : 0;
+                    if (leaf.validateRead(stamp)) {
                         nextLeaf = followingLeaf;
                         leaf.recordUse(firstUsedSlot, usedSlotCount);
- return freeCount;
+                        return freeCount;
                     }
                 }
             }
@@ -151,7 +151,7 @@ final class LeafCursor extends BatchCursor {
         recordCount = 0;
         usedSlotCount = 0;
         resolvedRecords = null;
- hasIndirectRecord = false;
+        hasIndirectRecord = false;
         knownGaps[0] = false;
         if (!leafView.isCaching() && leaf.getMaxEpoch() <= leafView.includedEpoch()) {
             return;
@@ -183,7 +183,11 @@ final class LeafCursor extends BatchCursor {
             skippedIndex = -1;
             if (!isUsed && !isIndirect) {
                 isKnown = false;
-            } else if (isKnown && isNextKnown && Tags.hasFlag(tag, Tags.DELETION) && !isIndirect && !followsIndirectRecord) {
+            } else if (isKnown
+                    && isNextKnown
+                    && Tags.hasFlag(tag, Tags.DELETION)
+                    && !isIndirect
+                    && !followsIndirectRecord) {
                 skippedIndex = index;
             } else {
                 addRecord(leaf, index, tag, isKnown);
@@ -247,11 +251,13 @@ final class LeafCursor extends BatchCursor {
     }
 
     /** Makes the slices refer to the key and the value of an indirect record. It returns null if its overflow record has been released. */
-    private @Nullable Outcome tryResolveRecord(ReadView leafView, long freeCount, int index, ByteSlice key, ByteSlice value) {
+    private @Nullable Outcome tryResolveRecord(
+            ReadView leafView, long freeCount, int index, ByteSlice key, ByteSlice value) {
         long tag = tags[index];
         boolean isOverwritten = leafView.mayUseOldVersion(tag);
         boolean readsValue = !isOverwritten && !Tags.hasFlag(tag, Tags.DELETION);
-        boolean isKeyInline = RecordFormat.getStoredKey(buffer, offsets[index], key).getLength() > 0;
+        boolean isKeyInline =
+                RecordFormat.getStoredKey(buffer, offsets[index], key).getLength() > 0;
         if (readsValue || !isKeyInline) {
             long location = RecordFormat.decodeLocation(RecordFormat.getStoredValue(buffer, offsets[index], value));
             OverflowPages.Content content = tree.getOverflow().tryReadRecord(location, freeCount, readsValue);
@@ -275,7 +281,8 @@ final class LeafCursor extends BatchCursor {
     }
 
     /** Keeps the records in {@code [startIndex, endIndex)}. Those at {@code unknownIndexes} become part of an unknown gap. */
-    private void retainRecords(@Nullable ResolvedRecord[] records, int startIndex, int endIndex, BitSet unknownIndexes) {
+    private void retainRecords(
+            @Nullable ResolvedRecord[] records, int startIndex, int endIndex, BitSet unknownIndexes) {
         recordCount = 0;
         boolean isKnown = knownGaps[startIndex];
         for (int index = startIndex; index < endIndex; index++) {
@@ -320,10 +327,10 @@ final class LeafCursor extends BatchCursor {
         int bufferOffset = 0;
         for (int index = 0; index < recordCount; index++) {
             if (!copiesSpan) {
-                    leaf.copyBytes(offsets[index], buffer, bufferOffset, capacities[index]);
-                }
-                offsets[index] = copiesSpan ? offsets[index] - minOffset : bufferOffset;
-                bufferOffset += capacities[index];
+                leaf.copyBytes(offsets[index], buffer, bufferOffset, capacities[index]);
+            }
+            offsets[index] = copiesSpan ? offsets[index] - minOffset : bufferOffset;
+            bufferOffset += capacities[index];
         }
     }
 

@@ -41,7 +41,8 @@ final class LeafTree {
     private final OverflowPages overflow;
     private final VersionLog versions;
 
-    LeafTree(Family family, CachePolicy policy, PagePool pool, Epochs epochs, StoreHealth health, long checkpointBytes) {
+    LeafTree(
+            Family family, CachePolicy policy, PagePool pool, Epochs epochs, StoreHealth health, long checkpointBytes) {
         this.family = family;
         this.policy = policy;
         this.pool = pool;
@@ -95,9 +96,9 @@ final class LeafTree {
 
     /** Stores the overflow record of an external record, and returns the stored value that refers to it. */
     ByteSlice storeOverflowRecord(ByteSlice key, ByteSlice value) {
-        return RecordFormat.encodeLocation(overflow.storeRecord(isKeyInline(key.getLength()) ? new ByteSlice() : key, value));
+        return RecordFormat.encodeLocation(
+                overflow.storeRecord(isKeyInline(key.getLength()) ? new ByteSlice() : key, value));
     }
-
 
     /** Latches and returns the leaf that contains {@code key}. */
     Leaf latchLeaf(ByteSlice key) {
@@ -116,7 +117,6 @@ final class LeafTree {
         leaf.unlatch();
         return false;
     }
-
 
     /** Passes each leaf that overlaps {@code keys} to {@code change}, latched and in key order, and merges those that it has left sparse. */
     void changeLeaves(KeyRange keys, Consumer<Leaf> change) {
@@ -138,9 +138,6 @@ final class LeafTree {
             position.setBytes(highKey, 0, highKey.length);
         }
     }
-
-
-
 
     /** Makes all free bytes of the latched {@code leaf} contiguous. */
     void compactLeaf(Leaf leaf) {
@@ -238,7 +235,7 @@ final class LeafTree {
             right.unlatch();
         } else {
             right.retire();
- right.freePage();
+            right.freePage();
         }
         leftSource.freePage();
         rightSource.freePage();

@@ -160,7 +160,11 @@ final class LoadInstaller {
             long tag = leaf.getTag(index);
             if (Tags.hasFlag(tag, Tags.BOUNDARY) && !loadedSlots.get(index)) {
                 leaf.setTag(
-                        index, Tags.createTag(source.epoch(), ((int) tag & (Tags.GAP | Tags.EXTERNAL)) | Tags.DELETION | Tags.CACHED, 1));
+                        index,
+                        Tags.createTag(
+                                source.epoch(),
+                                ((int) tag & (Tags.GAP | Tags.EXTERNAL)) | Tags.DELETION | Tags.CACHED,
+                                1));
             }
         }
         leaf.recordUse(startIndex, Math.max(0, lastGapIndex + 1 - startIndex));

@@ -120,7 +120,8 @@ final class PinnedSnapshot implements ResidentSnapshot {
     public void narrowTo(Map<Family, List<KeyRange>> rangesByFamily) {
         Map<Family, Excerpt> excerpts = new EnumMap<>(Family.class);
         try {
-            rangesByFamily.forEach((family, ranges) -> excerpts.put(family, getLayers().copyRecords(openCursors(family, ranges))));
+            rangesByFamily.forEach(
+                    (family, ranges) -> excerpts.put(family, getLayers().copyRecords(openCursors(family, ranges))));
             replaceLayers(rangesByFamily, excerpts);
         } catch (StorageException exception) {
             excerpts.values().forEach(Excerpt::close);

@@ -9,7 +9,7 @@ final class RecordFinder {
     /** The result of a search. */
     enum Outcome {
         /** The value is in the caller's buffer, or in a new array. */
- FOUND,
+        FOUND,
         ABSENT,
         /** The range deletions and the tier decide. */
         UNKNOWN
@@ -87,7 +87,8 @@ final class RecordFinder {
         long header = RecordFormat.readHeader(recordAddress);
         int length = RecordFormat.getValueLength(header);
         byte[] target = length <= buffer.length ? buffer : new byte[length];
-        NativeMemory.readBytes(recordAddress + RecordFormat.HEADER_BYTES + RecordFormat.getKeyLength(header), target, 0, length);
+        NativeMemory.readBytes(
+                recordAddress + RecordFormat.HEADER_BYTES + RecordFormat.getKeyLength(header), target, 0, length);
         long freeCount = Tags.hasFlag(tag, Tags.EXTERNAL) ? tree.getOverflow().getFreeCount() : 0;
         if (!leaf.validateRead(stamp)) {
             return null;
@@ -106,7 +107,11 @@ final class RecordFinder {
 
     /** Makes {@code value} refer to the value of an old version. It returns null if the version's overflow record has been released. */
     static @Nullable Outcome tryReadVersion(
-            ResidentMemory memory, LeafTree tree, ReadView view, VersionLog.Version version, @Nullable ByteSlice value) {
+            ResidentMemory memory,
+            LeafTree tree,
+            ReadView view,
+            VersionLog.Version version,
+            @Nullable ByteSlice value) {
         if (!RecordFormat.isIntact(version.record(), 0)) {
             return handleDamage(view, version.tag());
         }
@@ -115,7 +120,13 @@ final class RecordFinder {
         }
         return value == null
                 ? Outcome.FOUND
-                : tryDecodeValue(memory, tree, view, version.tag(), version.freeCount(), RecordFormat.getStoredValue(version.record(), 0, value));
+                : tryDecodeValue(
+                        memory,
+                        tree,
+                        view,
+                        version.tag(),
+                        version.freeCount(),
+                        RecordFormat.getStoredValue(version.record(), 0, value));
     }
 
     /** Replaces a stored value by the value. It returns null if the overflow record has been released since {@code freeCount}. */
@@ -125,7 +136,8 @@ final class RecordFinder {
             memory.compressor().decompressValue(tag, value);
             return Outcome.FOUND;
         }
-        OverflowPages.Content content = tree.getOverflow().tryReadRecord(RecordFormat.decodeLocation(value), freeCount, true);
+        OverflowPages.Content content =
+                tree.getOverflow().tryReadRecord(RecordFormat.decodeLocation(value), freeCount, true);
         if (content == null) {
             return null;
         }

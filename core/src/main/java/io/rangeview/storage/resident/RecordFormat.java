@@ -33,6 +33,7 @@ final class RecordFormat {
         return KEY_HASHER.hashBytesToLong(key.getArray(), key.getOffset(), key.getLength());
     }
 
+    @SuppressWarnings("ReferenceEquality") // Adjacent slices of one array need only one call.
     static int computeChecksum(ByteSlice key, ByteSlice value) {
         if (key.getArray() == value.getArray() && key.getOffset() + key.getLength() == value.getOffset()) {
             return Checksums.computeCrc32c(key.getArray(), key.getOffset(), key.getLength() + value.getLength());

@@ -88,7 +88,7 @@ final class RecordWriter {
         int useCount = usesPerWrite;
         int spareBytes = 0;
         boolean isNewKey;
-        
+
         if (index < 0) {
             index = ~index;
             isNewKey = leaf.hasGapBefore(index);
@@ -108,12 +108,13 @@ final class RecordWriter {
                     ? Tags.hasFlag(tag, Tags.DELETION) && !Tags.hasFlag(tag, Tags.BOUNDARY)
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
             boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
- flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
+            flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
             useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + usesPerWrite);
             spareBytes = LeafTree.SPARE_BYTES;
             // The pages of a released overflow record may stay in use for its neighbours.
             if (isInPeriod && !isKept && !Tags.hasFlag(tag, Tags.EXTERNAL)) {
-                long replacedBytes = Leaf.SLOT_BYTES + RecordFormat.getSize(RecordFormat.readHeader(leaf.getRecordAddress(index)));
+                int replacedBytes =
+                        Leaf.SLOT_BYTES + RecordFormat.getSize(RecordFormat.readHeader(leaf.getRecordAddress(index)));
                 byteCount = Math.max(0, byteCount - replacedBytes);
             }
         }
@@ -128,7 +129,8 @@ final class RecordWriter {
     }
 
     /** Moves the record at {@code index} to the version log if a snapshot uses it, and otherwise releases its overflow record. */
-    private static boolean tryKeepVersion(LeafTree tree, Leaf leaf, int index, ByteSlice key, long endEpoch, StoreState state) {
+    private static boolean tryKeepVersion(
+            LeafTree tree, Leaf leaf, int index, ByteSlice key, long endEpoch, StoreState state) {
         long tag = leaf.getTag(index);
         if (!tree.getVersions().shouldKeepVersion(tag, endEpoch, state)) {
             leaf.releaseOverflowRecord(index);
@@ -175,5 +177,4 @@ final class RecordWriter {
         ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, new ByteSlice()) : new ByteSlice();
         leaf.writeRecord(index, storedKey, storedValue, RecordFormat.createHeader(storedKey, storedValue), 0);
     }
-
 }

@@ -18,14 +18,15 @@ record ResidentMemory(
         RowCompressor compressor,
         List<LeafTree> trees,
         OverflowPages excerptPages,
- long maxCachedRecordBytes) {
+        long maxCachedRecordBytes) {
 
     static ResidentMemory create(ResidentOptions options, PageAllocator allocator, long tierEpoch) {
         var health = new StoreHealth();
         var pool = new PagePool(allocator, options.capacityBytes());
         var epochs = new Epochs(health, tierEpoch);
         List<LeafTree> trees = Arrays.stream(Family.values())
-                .map(family -> new LeafTree(family, getPolicy(family, options), pool, epochs, health, options.checkpointBytes()))
+                .map(family -> new LeafTree(
+                        family, getPolicy(family, options), pool, epochs, health, options.checkpointBytes()))
                 .toList();
         return new ResidentMemory(
                 health,

@@ -42,7 +42,7 @@ public record ResidentOptions(
     public record SpillDirectory(Path path, LongSupplier availableBytes) {}
 
     public ResidentOptions {
-        
+
         if (checkpointBytes <= 0) {
             throw new IllegalArgumentException("checkpointBytes must be positive, got " + checkpointBytes);
         }

@@ -12,7 +12,6 @@ import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.KeyBatch;
 import io.rangeview.storage.MaintenancePacer;
-import io.rangeview.storage.MemoryLayer;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeHandler;
 import io.rangeview.storage.RangeStore;
@@ -23,6 +22,7 @@ import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.Stores;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.Epochs.PinnedTier;
@@ -41,7 +41,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Snapshots and iterators see whole batches. {@link #get} returns the latest version of its key, also from a batch that another thread is
  * still writing. Two threads must not write one key at once, or their batches may interleave.
  */
-public final class ResidentStore implements MemoryLayer {
+public final class ResidentStore implements Stores, AutoCloseable {
+    /** A number of {@link #write} calls, and the bytes that they added to the flushes. */
+    public record WriteVolume(long writeCount, long byteCount) {}
+
     private static final int MAX_TICKS_PER_REFRESH = 10;
     private static final int TICKS_PER_CLEANUP = 5;
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -66,7 +69,10 @@ public final class ResidentStore implements MemoryLayer {
 
     /** Takes over {@code tier}, and shares its pages with no other store. */
     public ResidentStore(DiskTier tier, ResidentOptions options) {
-        this(tier, options, new PageAllocator(options.pageBytes(), options.environment().isSimulated()));
+        this(
+                tier,
+                options,
+                new PageAllocator(options.pageBytes(), options.environment().isSimulated()));
     }
 
     /** Takes over {@code tier}. It adds its capacity to {@code allocator}, and may use what that has free. */
@@ -236,32 +242,34 @@ public final class ResidentStore implements MemoryLayer {
         return tier.estimateOverwriteBytes(new KeyRange(start, end));
     }
 
-    @Override
+    /** Chooses whether a flush that lacks disk space waits, and with it the writers. By default it fails. */
     public void setWaitsForSpace(boolean isEnabled) {
         checkpointer.setWaitsForSpace(isEnabled);
     }
 
-    @Override
     public CacheUsage getCacheUsage() {
         return loader.getUsage();
     }
 
-    @Override
+    /** Returns what the store has taken since it was opened. */
     public WriteVolume getWriteVolume() {
         return new WriteVolume(writeCount.sum(), checkpointer.getWrittenBytes());
     }
 
-    @Override
+    /** Returns false if {@link #adjustCache} would change nothing, whatever its argument. */
     public boolean isCacheAdjustable() {
         return capacityControl.isAdjustable();
     }
 
-    @Override
+    /**
+     * Lets a full cache grow by one step if {@code spareBytes} allows that. A negative {@code spareBytes} makes it return as much to the
+     * operating system. The ticking thread calls it.
+     */
     public void adjustCache(long spareBytes) {
         capacityControl.adjustCapacity(spareBytes);
     }
 
-    @Override
+    /** Updates the statistics, starts the flush of old writes, and frees memory. One thread calls it, about five times a second. */
     public void handleTick() {
         long durableFlushNumber = checkpointer.getDurableFlushNumber();
         // Reading them is a large part of an idle node's work, and only a commit can raise the backlog quickly.
@@ -284,16 +292,17 @@ public final class ResidentStore implements MemoryLayer {
             evictor.evictInBackground();
         });
         if (++tickCount % TICKS_PER_CLEANUP == 0) {
-            
+
             memory.epochs().removeEvictableRangeDeletions();
         }
     }
 
+    /** Flushes if the disk allows, and closes the tier. Threads that still use the store get a {@link StorageException}. */
     @Override
     public void close() {
         checkpointer.flushAndStop();
         memory.health().markClosed();
-        
+
         memory.compressor().close();
         tier.close();
     }

@@ -110,7 +110,9 @@ final class TierLoader {
     /** Returns the value of a resident record in an array that the caller owns. */
     byte[] takeValue(TierSnapshot snapshot, Family family, byte[] key, ByteSlice value) {
         byte[] array = RecordFinder.takeValue(value);
-        return family == Family.LARGE_CELLS && snapshot.isReference(array) ? snapshot.resolveLargeCell(key, array) : array;
+        return family == Family.LARGE_CELLS && snapshot.isReference(array)
+                ? snapshot.resolveLargeCell(key, array)
+                : array;
     }
 
     void prefetchRows(List<byte[]> keys) {

@@ -39,7 +39,7 @@ import org.rocksdb.Status;
 /**
  * The tuning of one RocksDB instance, and the owner of its native option objects. See journal/design/row-layout.md.
  *
- * <p>Invariant: RocksDB never flushes by itself, as that could make a part of a {@link WriteBuffer} durable. Its triggers
+ * <p>Invariant: RocksDB never flushes by itself, as that could make a part of a checkpoint durable. Its triggers
  * are a full memtable, the recovery from a background error and the shutdown, and each is turned off here.
  */
 public final class RocksOptions implements AutoCloseable {
@@ -83,7 +83,7 @@ public final class RocksOptions implements AutoCloseable {
     private boolean isSalvaging;
     private long reserveBufferBytes;
 
-    /** {@code bufferBytes} is the size of a full {@link WriteBuffer}. */
+    /** {@code bufferBytes} is the size of a full checkpoint. */
     public RocksOptions(Role role, Cache cache, FlushPacer pacer, long bufferBytes) {
         this(role, cache, pacer, bufferBytes, DescriptorBudget.readFromProcess().getMaxStoreFiles());
     }

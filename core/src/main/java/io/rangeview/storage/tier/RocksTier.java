@@ -65,7 +65,10 @@ public final class RocksTier implements CommitTier {
     @Override
     public TierSnapshot getSnapshot() {
         RocksTierSnapshot snapshot = sharedSnapshot;
-        if (snapshot != null && snapshot.tryAddReference()) {
+        if (snapshot != null && !snapshot.hasRouting(router.getRouting())) {
+            // A routing is visible before its listener runs.
+            releaseSharedSnapshot();
+        } else if (snapshot != null && snapshot.tryAddReference()) {
             return snapshot;
         }
         synchronized (snapshotLock) {

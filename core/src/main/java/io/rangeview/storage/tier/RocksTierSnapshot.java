@@ -52,6 +52,11 @@ final class RocksTierSnapshot implements TierSnapshot {
         return new RocksTierSnapshot(routing, stores, version, epoch, readExecutor);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each transition creates a new routing.
+    boolean hasRouting(Routing otherRouting) {
+        return routing == otherRouting;
+    }
+
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         return stores.get(family, key);

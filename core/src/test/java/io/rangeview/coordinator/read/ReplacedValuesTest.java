@@ -16,7 +16,7 @@ import io.rangeview.simulation.model.Shipments;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.table.read.ReferencedCell;
 import io.rangeview.table.replica.ShortLivedValues;
 import io.rangeview.table.row.Cell;

@@ -15,7 +15,7 @@ import io.rangeview.storage.IncomingFiles;
 import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

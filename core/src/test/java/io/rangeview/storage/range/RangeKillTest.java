@@ -11,7 +11,7 @@ import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.ArrayList;

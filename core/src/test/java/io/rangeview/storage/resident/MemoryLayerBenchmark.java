@@ -10,7 +10,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.storage.space.DiskReservations;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -283,7 +283,7 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
-    void narrowedSnapshotKeepsItsRowsWithoutHoldingPages() {
+    void narrowedSnapshotKeepsOnlyItsOwnRows() {
         store = openStore(tier, false);
         writeRows(0, 200);
         try (StoreSnapshot snapshot = store.openSnapshot()) {
@@ -299,11 +299,15 @@ class ResidentStoreTest extends StoreContract {
                     .isTrue();
             writeRows(0, 1);
             store.flush();
+            store.handleTick();
 
             assertThat(snapshot.pinsObsoleteMemory()).isFalse();
-            assertThat(store.getCacheUsage().usedBytes()).isEqualTo(4L * ResidentOptions.DEFAULT_PAGE_BYTES);
+            assertThat(store.getCacheUsage().usedBytes())
+                    .as("four empty leaves and the excerpt")
+                    .isEqualTo(5L * ResidentOptions.DEFAULT_PAGE_BYTES);
             assertThat(snapshot.get(Family.ROWS, encodeKey(4))).isEqualTo(createRow(4));
         }
+        assertThat(store.getCacheUsage().usedBytes()).isEqualTo(4L * ResidentOptions.DEFAULT_PAGE_BYTES);
     }
 
     @Test

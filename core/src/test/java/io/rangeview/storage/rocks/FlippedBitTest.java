@@ -9,7 +9,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreContract;
 import io.rangeview.storage.StoreSnapshot;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -14,7 +14,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +54,8 @@ final class RetainedSnapshotMemoryTest {
             List<ViewSnapshot> openSnapshots =
                     ids.stream().map(retainedSnapshots::renewSnapshot).toList();
             assertThat(RetainedBytes.countArrayBytes(List.of(store, openSnapshots))
-                            - RetainedBytes.countArrayBytes(store))
+                            - RetainedBytes.countArrayBytes(store)
+                            + stores.getStatistics().viewCache().usedBytes())
                     .as("bytes that the snapshots retain")
                     .isLessThan(2L * ROW_COUNT * ROW_BYTES);
         }

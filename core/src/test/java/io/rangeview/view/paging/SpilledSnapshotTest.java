@@ -9,7 +9,7 @@ import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ final class SpilledSnapshotTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void snapshotsOfManyWriteBuffersKeepTheirRecordsWithinTheHeapLimit(@TempDir Path directory) {
+    void snapshotsOfManyWriteBuffersKeepTheirRecordsWithinTheMemoryLimit(@TempDir Path directory) {
         try (RocksStores stores = RocksStores.open(directory, 8L * BUFFER_BYTES)) {
             Store store = stores.getBaseStore();
             Map<StoreSnapshot, List<String>> expectedRecords = new LinkedHashMap<>();
@@ -50,11 +50,23 @@ final class SpilledSnapshotTest {
 
             expectedRecords.forEach(
                     (snapshot, records) -> assertThat(describeRecords(snapshot)).isEqualTo(records));
-            assertThat(RetainedBytes.countArrayBytes(List.of(store, snapshots)) - RetainedBytes.countArrayBytes(store))
+            long heapBytes =
+                    RetainedBytes.countArrayBytes(List.of(store, snapshots)) - RetainedBytes.countArrayBytes(store);
+            long pageBytes = countPageBytes(stores);
+            snapshots.forEach(StoreSnapshot::close);
+            assertThat(heapBytes + pageBytes - countPageBytes(stores))
                     .as("bytes that the snapshots retain")
                     .isLessThan(2L * BUFFER_BYTES);
-            snapshots.forEach(StoreSnapshot::close);
         }
+    }
+
+    /** Deletes all records, so that only the snapshots keep pages. */
+    private static long countPageBytes(RocksStores stores) {
+        WriteSet deletions = new WriteSet();
+        FAMILIES.forEach(family -> deletions.deleteRange(family, KEYS.start(), KEYS.end()));
+        stores.getBaseStore().write(deletions);
+        stores.getBaseStore().flush();
+        return stores.getStatistics().rowCache().usedBytes();
     }
 
     private void writeRecords(Store store, int writeCount) {

@@ -1,7 +1,7 @@
 package io.rangeview.server.config;
 
 import io.rangeview.runtime.OperatingSystem;
-import io.rangeview.storage.buffer.ResidentNodeStores;
+import io.rangeview.storage.node.RocksStores;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,7 +44,6 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     private static final long MAX_HEAP_BYTES = 8192 * MEBIBYTE;
 
     private static final long MAX_REASSIGNABLE_STORE_BYTES = 512 * MEBIBYTE;
-    private static final long MAX_WRITE_BUFFER_BYTES = 1024 * MEBIBYTE;
 
     /** For metadata, connections, small requests and the collector's free regions. */
     private static final long MIN_UNACCOUNTED_HEAP_BYTES = 28 * MEBIBYTE;
@@ -55,10 +54,12 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
      */
     private static final long MAX_SMALL_HEAP_BYTES = 2048 * MEBIBYTE;
 
-    /** About what G1 chooses beside full write buffers. */
-    private static final int MAX_YOUNG_PERCENT = 28;
+    /** Of an elastic heap, which then has at least a third of its initial size for the old generation. */
+    private static final int MAX_YOUNG_PERCENT = 37;
 
-    private static final long MIN_EARLY_TENURING_HEAP_BYTES = 1750 * MEBIBYTE;
+    private static final int ELASTIC_HEAP_INITIAL_PERCENT = 55;
+
+    private static final long MIN_EARLY_TENURING_HEAP_BYTES = 1300 * MEBIBYTE;
 
     /** Each arena keeps its own peak of freed memory, so only a large node can afford several. */
     private static final long BYTES_PER_MALLOC_ARENA = 2048 * MEBIBYTE;
@@ -93,7 +94,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return totalBytes + extraRowCacheBytes;
     }
 
-    /** Returns the heap without the part that it takes from {@link #getStoreBytes}. */
+    /** Returns the share of the heap and of the stores' unflushed writes, without the part that those take from {@link #getStoreBytes}. */
     public long getHeapBytes() {
         return Math.min(MAX_HEAP_BYTES, getSharedBytes() / 2);
     }
@@ -116,23 +117,23 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return getDirectBytes() - getInternodeQueueBytes();
     }
 
-    /** Returns the budget of both stores: caches, flushes and, in a small node, half of the write buffers. */
+    /** Returns the budget of both stores: caches, flushes and, in a small node, a part of the unflushed writes. */
     public long getStoreBytes() {
         return getSharedBytes() - getHeapBytes() - getDirectBytes();
     }
 
     /** Returns the JVM's heap limit. */
     public long getMaxHeapBytes() {
-        return getHeapBytes() + getReassignableStoreBytes() - getExtraViewCacheBytes();
+        return getHeapBytes() + getReassignableStoreBytes() - getExtraViewCacheBytes() - RocksStores.computeUnflushedBytes(getStoreBytes());
     }
 
     /** Returns the heap that is left for requests, replication and maintenance, which is the root of the memory accounts. */
     public long getAccountedHeapBytes() {
         long freeBytes = getMaxHeapBytes() - getStoreHeapBytes();
-        return freeBytes - Math.max(MIN_UNACCOUNTED_HEAP_BYTES, freeBytes / 8);
+        return Math.min(freeBytes - Math.max(MIN_UNACCOUNTED_HEAP_BYTES, freeBytes / 8), getMaxHeapBytes() / 5 * 4);
     }
 
-    /** Returns the part of {@link #getStoreBytes} that caches view rows because the heap has space for all write buffers. */
+    /** Returns the part of {@link #getStoreBytes} that caches view rows because the heap's share covers the unflushed writes. */
     public long getExtraViewCacheBytes() {
         return isSmallNode() ? 0 : getReassignableStoreBytes();
     }
@@ -194,9 +195,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
                     "-XX:MinHeapFreeRatio=5",
                     "-XX:MaxHeapFreeRatio=15",
                     "-XX:GCTimeRatio=6",
-                    // What survives two collections lives until its buffer is flushed.
+                    // What survives two collections is long-lived.
                     "-XX:MaxTenuringThreshold=2",
-                    // The write buffers alone reach the adaptive threshold, so G1 would mark continuously.
+                    // With the adaptive threshold, G1 would mark a small heap continuously.
                     "-XX:-G1UseAdaptiveIHOP",
                     "-XX:InitiatingHeapOccupancyPercent=70"));
         }
@@ -220,13 +221,8 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
                 + 2 * MMAP_THRESHOLD_BYTES + (usesHugePages() ? ":glibc.malloc.hugetlb=1" : "");
     }
 
-    /** A resident store keeps only large values on the heap, so its pages may have the rest until a load needs it. */
     private long getMinHeapBytes() {
-        long elasticBytes = getMaxHeapBytes() / MEBIBYTE * 2 / 3 * MEBIBYTE;
-        if (ResidentNodeStores.isEnabled() && hasElasticHeap()) {
-            return elasticBytes - getStoreHeapBytes() * 2 / 3;
-        }
-        return hasElasticHeap() ? elasticBytes : getMaxHeapBytes();
+        return hasElasticHeap() ? getMaxHeapBytes() / 100 * ELASTIC_HEAP_INITIAL_PERCENT : getMaxHeapBytes();
     }
 
     /** Most of a write's time is cache and TLB misses, but a small node cannot afford to round its memory up. */
@@ -234,7 +230,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return !isSmallNode() && OperatingSystem.isLinux();
     }
 
-    /** Such a heap takes its last third only under overload. Otherwise the row cache has that memory. See journal/design/cache-memory.md. */
+    /** Such a heap expands only under overload. Otherwise the stores' pages have that memory. See journal/design/cache-memory.md. */
     private boolean hasElasticHeap() {
         return !isSmallNode() && totalBytes < MIN_EAGER_HUGE_PAGE_BYTES;
     }
@@ -243,10 +239,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return totalBytes < MIN_REGULAR_NODE_BYTES;
     }
 
-    /** Returns the heap for the write buffers and the indexes of the caches. The stores keep growing beyond the largest heap. */
+    /** Returns the heap for the copies that checkpoints make, and for the index of the pages. The stores keep growing beyond the largest heap. */
     private long getStoreHeapBytes() {
-        return Math.min(getStoreBytes() / 2, MAX_WRITE_BUFFER_BYTES)
-                + Math.min(getStoreBytes() / 32, MAX_HEAP_BYTES / 5);
+        return RocksStores.computeUnflushedBytes(getStoreBytes()) / 3 + Math.min(getStoreBytes() / 32, MAX_HEAP_BYTES / 5);
     }
 
     private long getReassignableStoreBytes() {

@@ -5,7 +5,7 @@ import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.metadata.MetadataOptions;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.query.log.SlowRequestLog;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;

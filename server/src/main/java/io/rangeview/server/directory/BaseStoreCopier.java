@@ -4,7 +4,7 @@ import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.replica.RangeSalvage;
 import java.nio.file.Path;

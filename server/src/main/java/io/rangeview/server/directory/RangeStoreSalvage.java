@@ -7,7 +7,7 @@ import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileList;
 import io.rangeview.storage.IncomingFiles;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.storage.log.RaftLog;
 import io.rangeview.storage.range.RangeDirectories;
 import io.rangeview.storage.range.StoreName;

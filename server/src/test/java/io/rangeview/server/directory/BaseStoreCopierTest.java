@@ -8,7 +8,7 @@ import io.rangeview.replication.Memberships;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.buffer.RocksStores;
+import io.rangeview.storage.node.RocksStores;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,38 +18,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class RowPrefetcherTest {
+final class RowPrefetchTest {
     private static final long MEMORY_BYTES = 64 << 20;
-    private static final byte[] KEY = {1};
     private static final List<byte[]> KEYS = IntStream.range(0, 50)
             .mapToObj(row -> new byte[] {(byte) (50 - row)})
             .toList();
 
-    private final RowPrefetcher prefetcher = new RowPrefetcher(
-            _ -> countRead(), keys -> keys.stream().map(_ -> countRead()).toList());
-    private byte readCount;
-
     @TempDir
     Path directory;
 
-    @Test
-    void answersOneReadFromThePrefetchedRow() {
-        prefetcher.prefetchRows(List.of(KEY), _ -> true);
-        prefetcher.prefetchRows(List.of(KEY), _ -> true);
-
-        assertThat(readCount).isOne();
-        assertThat(prefetcher.readRow(KEY)).containsExactly(1);
-        assertThat(prefetcher.readRow(KEY)).containsExactly(2);
-    }
-
-    @Test
-    void distinguishesKeysWithEqualHashes() {
-        prefetcher.prefetchRows(List.of(new byte[] {0, 31}), _ -> true);
-
-        assertThat(prefetcher.readRow(new byte[] {1, 0})).containsExactly(2);
-    }
-
-    /** The values are too large for the row cache, which would hide an outdated prefetch. */
     @Test
     void storeNeverReturnsRowPrefetchedBeforeItsFlush() {
         writeRowsAndClose(100);
@@ -93,23 +69,6 @@ final class RowPrefetcherTest {
         }
     }
 
-    @Test
-    void retainsNoLongKey() {
-        List<byte[]> readKeys = new ArrayList<>();
-        var countingPrefetcher = new RowPrefetcher(
-                key -> {
-                    readKeys.add(key);
-                    return new byte[1];
-                },
-                _ -> List.of());
-        byte[] longKey = new byte[60_000];
-
-        countingPrefetcher.prefetchRows(List.of(longKey), _ -> true);
-        countingPrefetcher.readRow(longKey);
-
-        assertThat(readKeys.size()).as("reads of the database").isEqualTo(2);
-    }
-
     private void writeRowsAndClose(int valueBytes) {
         try (RocksStores stores = RocksStores.open(directory, MEMORY_BYTES)) {
             writeRows(stores.getBaseStore(), valueBytes);
@@ -124,9 +83,5 @@ final class RowPrefetcherTest {
 
     private static void checkRows(Store store, int valueBytes) {
         KEYS.forEach(key -> assertThat(store.get(Family.ROWS, key)).hasSize(valueBytes + key[0]));
-    }
-
-    private byte[] countRead() {
-        return new byte[] {++readCount};
     }
 }

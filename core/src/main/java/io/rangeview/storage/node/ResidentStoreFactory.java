@@ -1,7 +1,8 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.DiskTier;
+import io.rangeview.storage.resident.PageAllocator;
 import io.rangeview.storage.resident.ResidentOptions;
 import io.rangeview.storage.resident.ResidentStore;
 import io.rangeview.storage.space.DiskPriority;
@@ -14,8 +15,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** Opens the {@link ResidentStore}s of a node, and owns their threads. */
-public final class ResidentNodeStores implements AutoCloseable {
+/** Opens the {@link ResidentStore}s of a node, which share their pages, and owns their threads. */
+final class ResidentStoreFactory implements AutoCloseable {
     static final String BASE_THREAD_NAME = "base-flush";
     static final String VIEW_THREAD_NAME = "view-flush";
 
@@ -24,39 +25,34 @@ public final class ResidentNodeStores implements AutoCloseable {
 
     private static final int LOAD_THREAD_COUNT = 8;
 
+    private final PageAllocator allocator = new PageAllocator(ResidentOptions.DEFAULT_PAGE_BYTES, false);
     private final Path dataDirectory;
     private final long checkpointBytes;
     private final DiskReservations disk;
     private final List<ExecutorService> executors = new ArrayList<>();
     private final ExecutorService loadThreads;
 
-    ResidentNodeStores(Path dataDirectory, long checkpointBytes, DiskReservations disk) {
+    ResidentStoreFactory(Path dataDirectory, long checkpointBytes, DiskReservations disk) {
         this.dataDirectory = dataDirectory;
         this.checkpointBytes = checkpointBytes;
         this.disk = disk;
         this.loadThreads = startThreads("interval-load", LOAD_THREAD_COUNT, ThreadPriority.FOREGROUND);
     }
 
-    /**
-     * Returns whether the environment has {@code RANGEVIEW_MEMORY_LAYER=resident}. That lets loops apply writes and read pages, and halves the
-     * cost of a cached page. It is off because a write to it costs twice as much, and because the heap still has the write buffers' share,
-     * so a node with full caches can exceed its {@code memory}. Turn it on only to measure or test it. See journal/design/resident-store.md.
-     */
-    public static boolean isEnabled() {
-        return "resident".equals(System.getenv("RANGEVIEW_MEMORY_LAYER"));
-    }
-
-    /** The unflushed rows are the recently used ones, so they also serve as cache. */
     ResidentStore openBaseStore(DiskTier tier, long minCacheBytes, long maxCacheBytes) {
-        long minBytes = minCacheBytes + checkpointBytes;
-        ResidentStore store =
-                openStore(tier, minBytes, maxCacheBytes + 2 * checkpointBytes, true, "base", BASE_THREAD_NAME);
+        ResidentStore store = openStore(
+                tier,
+                minCacheBytes + getUnflushedShareBytes(),
+                maxCacheBytes + getUnflushedShareBytes(),
+                true,
+                "base",
+                BASE_THREAD_NAME);
         store.loadFirstRows();
         return store;
     }
 
     ResidentStore openViewStore(DiskTier tier, long cacheBytes) {
-        long capacityBytes = cacheBytes + 2 * checkpointBytes;
+        long capacityBytes = cacheBytes + getUnflushedShareBytes();
         return openStore(tier, capacityBytes, capacityBytes, false, "view", VIEW_THREAD_NAME);
     }
 
@@ -64,6 +60,11 @@ public final class ResidentNodeStores implements AutoCloseable {
     @Override
     public void close() {
         executors.forEach(ExecutorService::close);
+    }
+
+    /** A store has up to two checkpoints of unflushed writes, and about one on average. Its cache yields to the rest. */
+    private long getUnflushedShareBytes() {
+        return checkpointBytes * 3 / 2;
     }
 
     private ResidentStore openStore(
@@ -89,7 +90,8 @@ public final class ResidentNodeStores implements AutoCloseable {
                         ageNanos,
                         isReadByKey,
                         ResidentOptions.DEFAULT_PAGE_BYTES,
-                        environment));
+                        environment),
+                allocator);
     }
 
     private ExecutorService startThreads(String name, int threadCount, ThreadPriority priority) {

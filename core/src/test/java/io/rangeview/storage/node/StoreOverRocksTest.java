@@ -1,4 +1,4 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,13 +15,11 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
-import io.rangeview.storage.range.RangeOptions;
-import io.rangeview.storage.range.StoreRouter;
+import io.rangeview.storage.resident.ResidentStore;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
-import io.rangeview.storage.tier.RocksTier;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +48,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.Cache;
 import org.rocksdb.LRUCache;
 
-/** Compares the three layers together with a sorted map, while buffers rotate and flush. */
-final class BufferedStoreTest {
+/** Compares a store over RocksDB with a sorted map, while checkpoints run. */
+final class StoreOverRocksTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1};
 
@@ -78,11 +76,11 @@ final class BufferedStoreTest {
 
     @ParameterizedTest
     @CsvSource({"1, 30000, 0", "2, 30000, 4", "3, 400000, 0", "4, 400000, 4", "5, 100000000, 4"})
-    void randomOperationsMatchSortedMap(long seed, long bufferBytes, int snapshotCount) {
+    void randomOperationsMatchSortedMap(long seed, long checkpointBytes, int snapshotCount) {
         SplittableRandom random = new SplittableRandom(seed);
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         ArrayDeque<Version> versions = new ArrayDeque<>();
-        try (BufferedStore store = openStore(bufferBytes)) {
+        try (ResidentStore store = openStore(checkpointBytes)) {
             for (int round = 0; round < 600; round++) {
                 store.write(createWrites(random, expected));
                 if (random.nextInt(10) == 0) {
@@ -101,7 +99,7 @@ final class BufferedStoreTest {
                 versions.forEach(version -> checkReads(version.snapshot(), version.expected(), random));
             }
         }
-        try (BufferedStore store = openStore(bufferBytes)) {
+        try (ResidentStore store = openStore(checkpointBytes)) {
             assertThat(scan(store, new byte[0], END_KEY, false)).isEqualTo(format(expected));
         }
     }
@@ -110,7 +108,7 @@ final class BufferedStoreTest {
     void snapshotPinsObsoleteMemoryFromTheSecondRotationUntilItIsNarrowed() {
         WriteSet writes = new WriteSet();
         writes.put(Family.ROWS, new byte[] {1}, new byte[] {1});
-        try (BufferedStore store = openStore(30_000);
+        try (ResidentStore store = openStore(30_000);
                 StoreSnapshot snapshot = store.openCachingSnapshot()) {
             for (int rotation = 0; rotation < 2; rotation++) {
                 assertThat(snapshot.pinsObsoleteMemory()).isFalse();
@@ -125,19 +123,17 @@ final class BufferedStoreTest {
     }
 
     @Test
-    void snapshotPinsObsoleteMemoryOnceAnOversizedWriteHasReturned() {
+    void earlierSnapshotHoldsNoMemoryOfAnOversizedWrite() {
         WriteSet writes = new WriteSet();
         for (byte index = 0; index < 24; index++) {
             writes.put(Family.ROWS, new byte[] {index}, new byte[1 << 20]);
         }
-        try (BufferedStore store = openStore(15 << 20);
+        try (ResidentStore store = openStore(15 << 20);
                 StoreSnapshot snapshot = store.openSnapshot()) {
             store.write(writes);
 
-            assertThat(snapshot.pinsObsoleteMemory()).isTrue();
-            assertThat(snapshot.tryRetainRanges(Map.of(Family.ROWS, List.of(new KeyRange(END_KEY, END_KEY)))))
-                    .isTrue();
-            assertThat(snapshot.pinsObsoleteMemory()).isFalse();
+            assertThat(store.getCacheUsage().usedBytes()).isLessThan(1 << 20);
+            assertThat(snapshot.get(Family.ROWS, new byte[] {0})).isNull();
             assertThat(store.get(Family.ROWS, new byte[] {0})).hasSize(1 << 20);
         }
     }
@@ -164,7 +160,7 @@ final class BufferedStoreTest {
     @CsvSource({"0, false", "0, true", "100, false", "100, true"})
     void scanAcrossManyDeletionsKeepsEveryRecord(int keptCount, boolean isReversed) {
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
-        try (BufferedStore store = openStore(100 << 20)) {
+        try (ResidentStore store = openStore(100 << 20)) {
             writeKeys(store, 0, 20_000, new byte[1], expected);
             store.flush();
             Version beforeDeletion = new Version(store.openCachingSnapshot(), new TreeMap<>(expected));
@@ -184,23 +180,6 @@ final class BufferedStoreTest {
         }
     }
 
-    @Test
-    void scanOfEmptiedRangeRecordsRangeDeletionAndRequestsFlush() {
-        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
-        WriteSet writes = new WriteSet();
-        for (int index = 0; index < 20_000; index++) {
-            writes.delete(Family.ROWS, encodeInt(index));
-        }
-        buffer.write(writes);
-        try (RocksStore database = openDatabase();
-                StoreSnapshot snapshot = new LayeredSnapshot(buffer, null, database.openSnapshot())) {
-            assertThat(scan(snapshot, new byte[0], END_KEY, false)).isEmpty();
-        }
-
-        assertThat(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST)).hasSize(1);
-        assertThat(buffer.isFlushRequested()).isTrue();
-    }
-
     @ParameterizedTest
     @CsvSource({"1, false", "2, true", "3, false", "4, true"})
     void deletionsInKeyOrderWithReinsertionsMatchSortedMap(long seed, boolean isDescending) {
@@ -209,7 +188,7 @@ final class BufferedStoreTest {
         SplittableRandom random = new SplittableRandom(seed);
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         List<Version> versions = new ArrayList<>();
-        try (BufferedStore store = openStore(100 << 20)) {
+        try (ResidentStore store = openStore(100 << 20)) {
             writeKeys(store, 0, keyCount, new byte[1], expected);
             store.flush();
             for (int deletedCount = batchSize; deletedCount <= keyCount; deletedCount += batchSize) {
@@ -243,37 +222,11 @@ final class BufferedStoreTest {
     }
 
     @Test
-    void repeatedScansExtendOneEmptyIntervalUntilFlushIsRequested() {
-        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
-        try (RocksStore database = openDatabase()) {
-            for (int firstKey = 0; firstKey < 16_384; firstKey += 128) {
-                assertThat(buffer.isFlushRequested()).isFalse();
-                WriteSet writes = new WriteSet();
-                for (int key = firstKey; key < firstKey + 128; key++) {
-                    writes.delete(Family.ROWS, encodeInt(key));
-                }
-                writes.put(Family.ROWS, encodeInt(firstKey + 128), new byte[1]);
-                buffer.write(writes);
-                try (StoreSnapshot snapshot = new LayeredSnapshot(buffer, null, database.openSnapshot())) {
-                    assertThat(scan(snapshot, new byte[0], END_KEY, false)).hasSize(1);
-                }
-            }
-        }
-
-        assertThat(buffer.listEmptyIntervals(Family.ROWS, WriteBuffer.LATEST))
-                .extracting(EmptyIntervals.Interval::keys)
-                .containsExactly(new KeyRange(new byte[0], encodeInt(16_384)));
-        // Only a scan that visits 1,024 deletions adds a range deletion.
-        assertThat(buffer.listRangeDeletions(Family.ROWS, WriteBuffer.LATEST)).hasSize(16);
-        assertThat(buffer.isFlushRequested()).isTrue();
-    }
-
-    @Test
     void deletedRowsStayDeletedIfScanCrossesThemDuringTheirFlush() throws ExecutionException, InterruptedException {
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         WriteSet largeWrite = new WriteSet();
         largeWrite.put(Family.LARGE_CELLS, new byte[] {1}, new byte[32 << 20]);
-        try (BufferedStore store = openStore(200 << 20);
+        try (ResidentStore store = openStore(200 << 20);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             writeKeys(store, 0, 1100, new byte[1], expected);
             store.flush();
@@ -294,36 +247,10 @@ final class BufferedStoreTest {
     }
 
     @Test
-    void overwritesOfOneKeyDoNotFillBuffer() {
-        WriteBuffer buffer = new WriteBuffer(new ChunkPool(1 << 20));
-        WriteSet writes = new WriteSet();
-        writes.put(Family.ROWS, new byte[] {1}, new byte[1000]);
-        buffer.write(writes);
-        long initialBytes = buffer.getByteCount();
-        for (int index = 0; index < 100; index++) {
-            buffer.pin();
-            buffer.unpin();
-            buffer.write(writes);
-        }
-
-        assertThat(buffer.getByteCount()).isEqualTo(initialBytes);
-    }
-
-    @Test
-    void largeValueCountsWithTheHeapRegionsThatItOccupies() {
-        WriteBuffer buffer = new WriteBuffer(new ChunkPool(16 << 20));
-        WriteSet writes = new WriteSet();
-        writes.put(Family.LARGE_CELLS, new byte[] {1}, new byte[1 << 20]);
-        buffer.write(writes);
-
-        assertThat(buffer.getByteCount()).isGreaterThanOrEqualTo(2 << 20);
-    }
-
-    @Test
     void concurrentReadersSeeWholeWriteSetsInOrder() throws ExecutionException, InterruptedException {
         int keyCount = 100;
         int lastRound = 3000;
-        try (BufferedStore store = openStore(200_000);
+        try (ResidentStore store = openStore(200_000);
                 ExecutorService executor = Executors.newFixedThreadPool(2)) {
             writeRound(store, keyCount, 0);
             List<Future<?>> readers = List.of(
@@ -367,17 +294,9 @@ final class BufferedStoreTest {
         }
     }
 
-    private BufferedStore openStore(long bufferBytes) {
-        return new BufferedStore(
-                new RocksTier(
-                        new StoreRouter(
-                                new BlobStore(openDatabase(), pacer, new BlobOptions(bufferBytes, 0, 0)),
-                                RangeOptions.SHARED_ONLY),
-                        Runnable::run),
-                new RowCache(256 << 10),
-                new IntervalCache(256 << 10),
-                bufferBytes,
-                "test-flush");
+    private ResidentStore openStore(long checkpointBytes) {
+        return TestStores.openStore(
+                new BlobStore(openDatabase(), pacer, new BlobOptions(checkpointBytes, 0, 0)), checkpointBytes);
     }
 
     private RocksStore openDatabase() {

@@ -1,4 +1,4 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,8 +7,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
-import io.rangeview.storage.range.RangeOptions;
-import io.rangeview.storage.range.StoreRouter;
+import io.rangeview.storage.resident.ResidentStore;
 import io.rangeview.storage.rocks.CompactionSpace;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksLibrary;
@@ -16,7 +15,6 @@ import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
-import io.rangeview.storage.tier.RocksTier;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +40,7 @@ final class FreeDiskBytesTest {
     private final CompactionSpace compactionSpace = new CompactionSpace();
     private Cache cache;
     private BlobStore blobStore;
-    private BufferedStore store;
+    private ResidentStore store;
 
     @BeforeEach
     void openStore(@TempDir Path directory) {
@@ -51,12 +49,7 @@ final class FreeDiskBytesTest {
         var database = new RocksStore(
                 directory, new RocksOptions(role, cache, pacer, BUFFER_BYTES).setCompactionSpace(compactionSpace));
         blobStore = new BlobStore(database, pacer, BlobOptions.forStore(role, BUFFER_BYTES), disk);
-        store = new BufferedStore(
-                new RocksTier(new StoreRouter(blobStore, RangeOptions.SHARED_ONLY), Runnable::run),
-                new RowCache(0),
-                new IntervalCache(0),
-                BUFFER_BYTES,
-                "flush");
+        store = TestStores.openStore(blobStore, BUFFER_BYTES);
         disk.addStore(store);
         writeTable(Family.ROWS, 1);
         writeTable(Family.ROWS, 2);

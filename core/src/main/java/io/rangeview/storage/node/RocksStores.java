@@ -1,15 +1,15 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.runtime.ThreadGroupPriority;
 import io.rangeview.runtime.ThreadPriority;
-import io.rangeview.storage.MemoryLayer;
-import io.rangeview.storage.MemoryLayer.WriteVolume;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.range.StoreRouter;
+import io.rangeview.storage.resident.ResidentStore;
+import io.rangeview.storage.resident.ResidentStore.WriteVolume;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.storage.tier.RocksTiers;
@@ -33,18 +33,17 @@ public final class RocksStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksStores.class);
     private static final long MIN_MEMORY_BYTES = 16 << 20;
     private static final int MAX_ROW_CACHE_GROWTH_FACTOR = 5;
-    private static final long MAX_BUFFER_BYTES = 256 << 20;
+    private static final long MAX_CHECKPOINT_BYTES = 256 << 20;
 
-    /** The interval cache's index takes up to a sixteenth of this from the heap. */
-    private static final long MAX_INTERVAL_CACHE_BYTES = 4L << 30;
+    private static final long MAX_VIEW_CACHE_BYTES = 4L << 30;
 
     private static final long COMPACTION_MEMORY_BYTES = 64 << 20;
     private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(200);
 
     private final RocksTiers tiers;
-    private final MemoryLayer baseStore;
-    private final MemoryLayer viewStore;
-    private final Runnable threadShutdown;
+    private final ResidentStore baseStore;
+    private final ResidentStore viewStore;
+    private final ResidentStoreFactory factory;
     private final ThreadGroupPriority flushPriority;
     private final ScheduledExecutorService statisticsThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-statistics").daemon().factory());
@@ -55,18 +54,18 @@ public final class RocksStores implements AutoCloseable {
 
     private RocksStores(
             RocksTiers tiers,
-            MemoryLayer baseStore,
-            MemoryLayer viewStore,
-            Runnable threadShutdown,
+            ResidentStore baseStore,
+            ResidentStore viewStore,
+            ResidentStoreFactory factory,
             DiskReservations disk) {
         this.tiers = tiers;
         this.baseStore = baseStore;
         this.viewStore = viewStore;
-        this.threadShutdown = threadShutdown;
+        this.factory = factory;
         this.flushPriority = new ThreadGroupPriority(
                 List.of(
-                        ResidentNodeStores.BASE_THREAD_NAME,
-                        ResidentNodeStores.VIEW_THREAD_NAME,
+                        ResidentStoreFactory.BASE_THREAD_NAME,
+                        ResidentStoreFactory.VIEW_THREAD_NAME,
                         RocksOptions.FLUSH_THREAD_NAME),
                 ThreadPriority.BACKGROUND);
         disk.addStore(baseStore);
@@ -90,10 +89,10 @@ public final class RocksStores implements AutoCloseable {
     /**
      * Opens or creates both stores.
      *
-     * @param memoryBytes native memory: half is row cache, interval cache and block cache, and the rest covers flushes and compactions, or else enlarges the block cache. The write
-     *     buffers take up to half as much again of the heap
-     * @param extraRowCacheBytes is added to the row cache
-     * @param extraViewCacheBytes is added to the interval cache; at most a quarter of {@code memoryBytes}
+     * @param memoryBytes native memory: half caches base rows, view rows and blocks, and the rest covers flushes and compactions, or else
+     *     enlarges the block cache. The unflushed writes get {@link #computeUnflushedBytes} on top
+     * @param extraRowCacheBytes is added to the base store's pages
+     * @param extraViewCacheBytes is added to the view store's pages; at most a quarter of {@code memoryBytes}
      * @param minRangeBytes the size from which a base range gets a store of its own
      * @param disk gets both stores
      * @throws CorruptionException if a file is missing or damaged
@@ -110,38 +109,28 @@ public final class RocksStores implements AutoCloseable {
                     "memoryBytes must be at least " + MIN_MEMORY_BYTES + ", got " + memoryBytes);
         }
         long rowCacheBytes = memoryBytes / 4;
-        long intervalCacheBytes = Math.min(memoryBytes * 3 / 16, MAX_INTERVAL_CACHE_BYTES);
-        long bufferBytes = Math.min(memoryBytes / 8, MAX_BUFFER_BYTES);
+        long viewShareBytes = Math.min(memoryBytes * 3 / 16, MAX_VIEW_CACHE_BYTES);
+        long checkpointBytes = computeCheckpointBytes(memoryBytes);
         long blockCacheBytes = memoryBytes / 2
                 - rowCacheBytes
-                - intervalCacheBytes
-                + computeUnusedFlushBytes(memoryBytes, bufferBytes);
-        var tiers = new RocksTiers(dataDirectory, blockCacheBytes, bufferBytes, minRangeBytes, disk);
+                - viewShareBytes
+                + computeUnusedFlushBytes(memoryBytes, checkpointBytes);
+        var tiers = new RocksTiers(dataDirectory, blockCacheBytes, checkpointBytes, minRangeBytes, disk);
         long minRowBytes = rowCacheBytes + extraRowCacheBytes;
         long maxRowBytes = MAX_ROW_CACHE_GROWTH_FACTOR * rowCacheBytes + extraRowCacheBytes;
-        long viewCacheBytes = intervalCacheBytes + extraViewCacheBytes;
-        if (ResidentNodeStores.isEnabled()) {
-            var stores = new ResidentNodeStores(dataDirectory, bufferBytes, disk);
-            return new RocksStores(
-                    tiers,
-                    stores.openBaseStore(tiers.getBaseTier(), minRowBytes, maxRowBytes),
-                    stores.openViewStore(tiers.getViewTier(), viewCacheBytes),
-                    stores::close,
-                    disk);
-        }
-        var baseStore = new BufferedStore(
-                tiers.getBaseTier(),
-                new RowCache(minRowBytes, maxRowBytes),
-                new IntervalCache(0),
-                bufferBytes,
-                ResidentNodeStores.BASE_THREAD_NAME);
-        var viewStore = new BufferedStore(
-                tiers.getViewTier(),
-                new RowCache(0),
-                new IntervalCache(viewCacheBytes),
-                bufferBytes,
-                ResidentNodeStores.VIEW_THREAD_NAME);
-        return new RocksStores(tiers, baseStore, viewStore, () -> {}, disk);
+        long viewCacheBytes = viewShareBytes + extraViewCacheBytes;
+        var factory = new ResidentStoreFactory(dataDirectory, checkpointBytes, disk);
+        return new RocksStores(
+                tiers,
+                factory.openBaseStore(tiers.getBaseTier(), minRowBytes, maxRowBytes),
+                factory.openViewStore(tiers.getViewTier(), viewCacheBytes),
+                factory,
+                disk);
+    }
+
+    /** Returns the pages that both stores get for their unflushed writes, in addition to {@code memoryBytes}. */
+    public static long computeUnflushedBytes(long memoryBytes) {
+        return 3 * computeCheckpointBytes(memoryBytes);
     }
 
     public Stores getBaseStore() {
@@ -163,7 +152,7 @@ public final class RocksStores implements AutoCloseable {
     }
 
     /**
-     * Lets the row cache exceed its share, up to fivefold, while the resident memory of the process is below {@code byteCount}. So it uses what the
+     * Lets the pages exceed their share, by up to four times the base rows' share, while the resident memory of the process is below {@code byteCount}. So it uses what the
      * other budgets leave free, and returns that when they need it. With 0, the default, it keeps to its share.
      */
     public void setMaxResidentBytes(long byteCount) {
@@ -185,13 +174,17 @@ public final class RocksStores implements AutoCloseable {
         tiers.stopPacing();
         viewStore.close();
         baseStore.close();
-        threadShutdown.run();
+        factory.close();
         tiers.close();
     }
 
     /** Returns the part of their half that two flushes and the compactions do not need, up to an eighth of {@code memoryBytes}. */
-    private static long computeUnusedFlushBytes(long memoryBytes, long bufferBytes) {
-        return Math.clamp(memoryBytes / 2 - bufferBytes * 7 / 2 - COMPACTION_MEMORY_BYTES, 0, memoryBytes / 8);
+    private static long computeUnusedFlushBytes(long memoryBytes, long checkpointBytes) {
+        return Math.clamp(memoryBytes / 2 - checkpointBytes * 7 / 2 - COMPACTION_MEMORY_BYTES, 0, memoryBytes / 8);
+    }
+
+    private static long computeCheckpointBytes(long memoryBytes) {
+        return Math.min(memoryBytes / 8, MAX_CHECKPOINT_BYTES);
     }
 
     private void tickStores() {

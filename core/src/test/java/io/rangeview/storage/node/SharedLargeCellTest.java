@@ -1,4 +1,4 @@
-package io.rangeview.storage.buffer;
+package io.rangeview.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

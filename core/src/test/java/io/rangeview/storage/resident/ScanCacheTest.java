@@ -1,0 +1,167 @@
+package io.rangeview.storage.resident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.simulation.SimulatedTier;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.StoreSnapshot;
+import io.rangeview.storage.WriteSet;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Which scans of a view store read its tier. */
+class ScanCacheTest {
+    private static final int CAPACITY_BYTES = 1 << 20;
+    private static final int VALUE_BYTES = 300;
+    private static final int PAGE_RECORD_COUNT = 50;
+
+    private final PageAllocator allocator = new PageAllocator(ResidentOptions.DEFAULT_PAGE_BYTES, true);
+    private final SimulatedTier tier = new SimulatedTier(Runnable::run);
+    private final ResidentStore store = openStore(tier, false);
+
+    @Test
+    void cachedScanReadsNoStoredRecordAfterFlush() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+        assertThat(isScanCached(0, 1000, false)).isFalse();
+        writeAndFlush(100, 400, new byte[VALUE_BYTES + 1]);
+
+        assertThat(isScanCached(0, 1000, false)).isTrue();
+    }
+
+    @Test
+    void pointReadUsesCachedInterval() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+        isScanCached(0, 1000, false);
+        writeAndFlush(100, 101, new byte[1]);
+        long readCount = tier.getReadCount();
+
+        try (StoreSnapshot snapshot = store.openCachingSnapshot()) {
+            assertThat(snapshot.get(Family.ROWS, encodeKey(100))).hasSize(1);
+            assertThat(snapshot.get(Family.ROWS, encodeKey(200))).isNull();
+        }
+        assertThat(tier.getReadCount()).isEqualTo(readCount);
+    }
+
+    @Test
+    void bulkScanNeitherReadsNorFillsCache() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+
+        assertThat(isScanCached(0, 200, true)).isFalse();
+        assertThat(isScanCached(0, 200, false)).isFalse();
+        assertThat(isScanCached(0, 200, true)).isFalse();
+    }
+
+    @Test
+    void longScanCachesOnlyItsStart() {
+        writeAndFlush(0, 3000, new byte[VALUE_BYTES]);
+        isScanCached(0, 3000, false);
+
+        assertThat(isScanCached(0, 1000, false)).isTrue();
+        assertThat(isScanCached(0, 3000, false)).isFalse();
+    }
+
+    @Test
+    void queueStaysCachedAndLeavesNoDeletions() {
+        isScanCached(0, Integer.MAX_VALUE, false);
+        isScanCached(0, Integer.MAX_VALUE, false);
+        for (int head = 0; head < 20_000; head += 100) {
+            writeAndFlush(head, head + 100, new byte[VALUE_BYTES]);
+            assertThat(isScanCached(0, Integer.MAX_VALUE, false)).isTrue();
+            writeAndFlush(head, head + 100, null);
+        }
+
+        assertThat(store.getCacheUsage().usedBytes()).isLessThanOrEqualTo(5L * ResidentOptions.DEFAULT_PAGE_BYTES);
+    }
+
+    @Test
+    void fullCacheAdmitsRepeatedScanAndKeepsItDuringPaging() {
+        int keyCount = 3 * CAPACITY_BYTES / VALUE_BYTES;
+        writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
+        IntConsumer pagedScan = firstKey -> {
+            for (int start = firstKey; start < keyCount - 2 * PAGE_RECORD_COUNT; start += PAGE_RECORD_COUNT) {
+                isScanCached(start, start + PAGE_RECORD_COUNT, false);
+            }
+        };
+        pagedScan.accept(0);
+        assertThat(isScanCached(keyCount - PAGE_RECORD_COUNT, keyCount, false)).isFalse();
+        isScanCached(keyCount - PAGE_RECORD_COUNT, keyCount, false);
+        pagedScan.accept(keyCount / 2);
+
+        assertThat(isScanCached(keyCount - PAGE_RECORD_COUNT, keyCount, false)).isTrue();
+    }
+
+    @Test
+    void borrowsTheUnusedPagesOfAnotherStoreAndReturnsThem() {
+        ResidentStore otherStore = openStore(new SimulatedTier(Runnable::run), true);
+        int keyCount = CAPACITY_BYTES * 5 / 4 / VALUE_BYTES;
+        writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
+        for (int start = 0; start < keyCount; start += PAGE_RECORD_COUNT) {
+            isScanCached(start, start + PAGE_RECORD_COUNT, false);
+            store.handleTick();
+        }
+        assertThat(isScanCached(0, keyCount, false)).isTrue();
+
+        var random = new SplittableRandom(1);
+        for (int id = 0; id < keyCount; id++) {
+            byte[] value = new byte[VALUE_BYTES];
+            random.nextBytes(value);
+            var writes = new WriteSet();
+            writes.put(Family.ROWS, encodeKey(id), value);
+            otherStore.write(writes);
+            store.handleTick();
+            otherStore.handleTick();
+        }
+
+        assertThat(store.getCacheUsage().usedBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+        assertThat(otherStore.getCacheUsage().usedBytes()).isGreaterThan(CAPACITY_BYTES * 7 / 8);
+    }
+
+    private ResidentStore openStore(SimulatedTier storeTier, boolean isReadByKey) {
+        return new ResidentStore(
+                storeTier,
+                new ResidentOptions(
+                        CAPACITY_BYTES,
+                        CAPACITY_BYTES,
+                        CAPACITY_BYTES / 4,
+                        Long.MAX_VALUE,
+                        isReadByKey,
+                        ResidentOptions.DEFAULT_PAGE_BYTES,
+                        new ResidentOptions.Environment(() -> 0, Runnable::run, Runnable::run, true, null)),
+                allocator);
+    }
+
+    /** Writes the keys in {@code [start, end)}. A null {@code value} deletes them. */
+    private void writeAndFlush(int start, int end, byte @Nullable [] value) {
+        var writes = new WriteSet();
+        for (int id = start; id < end; id++) {
+            if (value == null) {
+                writes.delete(Family.ROWS, encodeKey(id));
+            } else {
+                writes.put(Family.ROWS, encodeKey(id), value);
+            }
+        }
+        store.write(writes);
+        store.flush();
+    }
+
+    /** Scans the keys in {@code [start, end)}, and returns whether that has not read the tier. */
+    private boolean isScanCached(int start, int end, boolean isBulkScan) {
+        long readCount = tier.getReadCount();
+        try (StoreSnapshot snapshot = store.openCachingSnapshot();
+                StoreIterator rows =
+                        snapshot.openIterator(Family.ROWS, encodeKey(start), encodeKey(end), false, isBulkScan)) {
+            while (rows.next()) {
+                assertThat(rows.getValueLength()).isPositive();
+            }
+        }
+        return tier.getReadCount() == readCount;
+    }
+
+    private static byte[] encodeKey(int id) {
+        return new ByteWriter().writeInt(id).toByteArray();
+    }
+}
