@@ -55,7 +55,7 @@ public sealed interface Condition extends Encodable {
 
     static Condition readFrom(ByteReader reader) {
         int tag = reader.readByte();
-        List<byte[]> clustering = reader.readList(ByteReader::readBytes);
+        List<byte[]> clustering = reader.readByteStrings();
         return switch (tag) {
             case ROW_EXISTS_TAG -> new RowExists(clustering, reader.readBoolean());
             case COLUMN_MATCHES_TAG ->
@@ -70,7 +70,7 @@ public sealed interface Condition extends Encodable {
     }
 
     private static List<byte @Nullable []> readOperands(ByteReader reader) {
-        List<byte @Nullable []> operands = new ArrayList<>();
+        List<byte @Nullable []> operands = new ArrayList<>(1);
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             operands.add(reader.readNullableBytes());
         }

@@ -1,5 +1,7 @@
 package io.rangeview.request;
 
+import java.util.ArrayList;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -18,6 +20,15 @@ public record Conditions(List<Condition> conditions, List<Integer> resultColumnI
     }
 
     static Conditions readFrom(ByteReader reader) {
-        return new Conditions(reader.readList(Condition::readFrom), reader.readList(ByteReader::readVarInt));
+        List<Condition> conditions = new ArrayList<>(1);
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            conditions.add(Condition.readFrom(reader));
+        }
+        int columnCount = reader.readCount();
+        List<Integer> columnIds = new ArrayList<>(columnCount);
+        for (int index = 0; index < columnCount; index++) {
+            columnIds.add(reader.readVarInt());
+        }
+        return new Conditions(conditions, columnIds);
     }
 }

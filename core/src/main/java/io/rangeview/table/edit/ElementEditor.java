@@ -93,7 +93,7 @@ sealed class ElementEditor permits ListEditor {
         }
         if (value != null
                 && column.type() instanceof CollectionType type
-                && stamps.valueStamps().stream().allMatch(Objects::nonNull)) {
+                && Collections.frequency(stamps.valueStamps(), null) == 0) {
             storedElements = expireElements(new StoredElements(type, value, stamps.valueStamps()), leaderTimeMicros);
         } else if (value != null) {
             loadEntries(decodeEntries(value), stamps, leaderTimeMicros);
@@ -219,7 +219,9 @@ sealed class ElementEditor permits ListEditor {
                         entry.getKey(), entry.getValue().stamp()));
             }
         }
-        tombstones.addAll(storedTombstones.subList(nextIndex, storedTombstones.size()));
+        if (nextIndex < storedTombstones.size()) {
+            tombstones.addAll(storedTombstones.subList(nextIndex, storedTombstones.size()));
+        }
         return tombstones;
     }
 

@@ -1,5 +1,7 @@
 package io.rangeview.table.edit;
 
+import java.util.Collections;
+
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
@@ -159,7 +161,9 @@ public final class RowEditor implements ValueLoader {
                 editor.startStatement(updates, order);
                 List<ElementUpdate> resolvedUpdates = resolveUpdates(editor, updates, order, _ -> {});
                 chargeBytes(updateBytes * resolvedUpdates.size());
-                resolvedUpdates.forEach(update -> editor.applyUpdate(update, order, valueStamp));
+                for (ElementUpdate update : resolvedUpdates) {
+                    editor.applyUpdate(update, order, valueStamp);
+                }
             });
         }
     }
@@ -444,6 +448,10 @@ public final class RowEditor implements ValueLoader {
 
     /** Omits the updates of dropped columns. */
     private Map<Column, List<ElementUpdate>> groupByColumn(List<ElementUpdate> updates) {
+        Column onlyColumn = updates.size() == 1 ? table.findColumn(updates.getFirst().columnId()) : null;
+        if (onlyColumn != null) {
+            return Collections.singletonMap(onlyColumn, updates);
+        }
         Map<Column, List<ElementUpdate>> updatesByColumn = new TreeMap<>(Comparator.comparingInt(Column::id));
         for (ElementUpdate update : updates) {
             Column column = table.findColumn(update.columnId());

@@ -125,7 +125,18 @@ final class StoredElements {
 
     /** Returns what {@link Collections#binarySearch} does. */
     int searchKey(byte[] key, Comparator<byte[]> keyOrder) {
-        return Collections.binarySearch(new ElementList(getCount(), this::getKey), key, keyOrder);
+        int lowIndex = 0;
+        int highIndex = getCount() - 1;
+        while (lowIndex <= highIndex) {
+            int middleIndex = (lowIndex + highIndex) >>> 1;
+            int order = keyOrder.compare(getKey(middleIndex), key);
+            if (order == 0) {
+                return middleIndex;
+            }
+            lowIndex = order < 0 ? middleIndex + 1 : lowIndex;
+            highIndex = order < 0 ? highIndex : middleIndex - 1;
+        }
+        return ~lowIndex;
     }
 
     /** Appends the elements from {@code startIndex} to before {@code endIndex}, and their stamps. */

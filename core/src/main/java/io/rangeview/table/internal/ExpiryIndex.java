@@ -26,7 +26,7 @@ public final class ExpiryIndex {
     }
 
     public static byte[] encodeRecord() {
-        return CellSection.EMPTY.toBytes();
+        return CellSection.copySection(null);
     }
 
     /** Returns the keys of the table's entries that expire at {@code firstSeconds} or later. */

@@ -17,6 +17,8 @@ public final class InternalTables {
     /** The id of the table of an aggregate view's partial rows is this plus the view's id. */
     private static final int PARTIAL_TABLE_BASE_ID = BATCH_LOG_ID + (1 << 29);
 
+    private static final int ESTIMATED_KEY_BYTES = 64;
+
     private InternalTables() {}
 
     public static boolean isInternal(int tableId) {
@@ -50,7 +52,8 @@ public final class InternalTables {
     }
 
     public static ByteWriter startKey(RangeKeyspace keyspace, int tableId) {
-        return new ByteWriter().writeRaw(keyspace.getRowKeys(tableId).start());
+        long firstToken = keyspace.layout().getFirstToken(keyspace.range());
+        return new ByteWriter(ESTIMATED_KEY_BYTES).writeInt(tableId).writeLong(firstToken ^ Long.MIN_VALUE);
     }
 
     /** Returns a reader of what follows {@link #startKey}. */

@@ -28,18 +28,19 @@ final class ElementHashes {
 
     /** Omits the operations with their own timestamp, whose rows have {@link RowAccess#ANY_ELEMENT}. */
     static List<Integer> hashElementKeys(BaseTable table, PartitionWrite write) {
-        List<Integer> hashes = new ArrayList<>(0);
-        for (RowOperation operation : write.operations()) {
-            if (operation instanceof RowOperation.Upsert upsert) {
+        List<Integer> hashes = List.of();
+        for (int index = 0; index < write.operations().size(); index++) {
+            if (write.operations().get(index) instanceof RowOperation.Upsert upsert
+                    && !upsert.elementUpdates().isEmpty()) {
+                hashes = hashes.isEmpty() ? new ArrayList<>(1) : hashes;
                 for (ElementUpdate update : upsert.elementUpdates()) {
-                    hashKeys(table, update).limit(MAX_HASH_COUNT + 1).forEach(hashes::add);
-                    if (hashes.size() > MAX_HASH_COUNT) {
+                    if (!tryAddHashes(table, update, hashes)) {
                         return List.of();
                     }
                 }
             }
         }
-        return List.copyOf(hashes);
+        return hashes;
     }
 
     /** Returns the keys that {@code update} names in a map or set. It is no {@link ElementUpdate.Kind#COPY}. */
@@ -57,25 +58,30 @@ final class ElementHashes {
                 : elements;
     }
 
-    private static IntStream hashKeys(BaseTable table, ElementUpdate update) {
+    /** Returns false if the keys of {@code update} are unknown, or exceed the limit. */
+    private static boolean tryAddHashes(BaseTable table, ElementUpdate update, List<Integer> hashes) {
         Column column = table.findColumn(update.columnId());
         if (column == null || update.kind() == ElementUpdate.Kind.COPY) {
-            // Its keys are unknown, so this exceeds the limit.
-            return IntStream.rangeClosed(0, MAX_HASH_COUNT);
+            return false;
         }
         if (!(column.type() instanceof CollectionType type)) {
-            return IntStream.of(update.key() == null ? UNKEYED_HASH : hashBytes(update.key()));
+            hashes.add(update.key() == null ? UNKEYED_HASH : hashBytes(update.key()));
+        } else if (type.kind() == CollectionType.Kind.LIST) {
+            hashes.add(UNKEYED_HASH);
+        } else {
+            List<byte[]> keys = listKeys(type, update);
+            for (int index = 0; index < keys.size() && hashes.size() <= MAX_HASH_COUNT; index++) {
+                hashes.add(hashKey(type, keys.get(index)));
+            }
         }
-        return type.kind() == CollectionType.Kind.LIST
-                ? IntStream.of(UNKEYED_HASH)
-                : listKeys(type, update).stream().mapToInt(key -> hashKey(type, key));
+        return hashes.size() <= MAX_HASH_COUNT;
     }
 
     /** Hashes the key encoding, in which equal values, such as 1.0 and 1.00, have equal bytes. */
     static int hashKey(CollectionType type, byte[] key) {
         ByteWriter writer = new ByteWriter(key.length + 2);
         type.getKeyType().writeComparable(key, KeyEncoding.V2, writer);
-        return hashBytes(writer.toByteArray());
+        return Long.hashCode(Hashes.hashBytes(writer.getArray(), 0, writer.getLength()));
     }
 
     private static int hashBytes(byte[] bytes) {

@@ -28,14 +28,17 @@ final class ForeignWrites {
     /** Returns the {@linkplain LogPosition#decisionMicros decision time} of the last foreign write to the cells of the write, or of the earlier writes that it must follow; or 0. */
     long findForeignMicros() {
         long micros = Math.max(evicted.getForeignMicros(incoming), evicted.getConditionMicros(incoming));
+        if (!mayRaiseForeignTime(micros)) {
+            return micros;
+        }
         WrittenCells allCells = new WrittenCells();
         BitSet ownIndexes = selectOwnPredecessors(allCells);
         // A conditional write is never backdated, so it precedes no write that was applied before it.
         WrittenCells laterCells = new WrittenCells();
         laterCells.addWrite(incoming);
-        ownIndexes.stream()
-                .filter(index -> index >= appliedCount)
-                .forEach(index -> laterCells.addWrite(predecessors.get(index)));
+        for (int index = ownIndexes.nextSetBit(appliedCount); index >= 0; index = ownIndexes.nextSetBit(index + 1)) {
+            laterCells.addWrite(predecessors.get(index));
+        }
         for (int index = predecessors.size() - 1; index >= 0; index--) {
             RecentWrite other = predecessors.get(index);
             if (ownIndexes.get(index)) {
@@ -49,6 +52,19 @@ final class ForeignWrites {
             }
         }
         return micros;
+    }
+
+    /** Returns false if no predecessor is, or has followed, a foreign write after {@code micros}, whatever its cells. */
+    private boolean mayRaiseForeignTime(long micros) {
+        for (RecentWrite other : predecessors) {
+            LogPosition position = other.position();
+            if (other.isForeignTo(incoming)
+                    ? other.getDecisionMicros() > micros
+                    : (position != null && position.foreignMicros() > micros)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the time of the last condition whose result the write could have changed, or 0. */

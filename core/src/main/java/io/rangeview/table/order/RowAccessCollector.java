@@ -65,7 +65,9 @@ final class RowAccessCollector {
             collector.addAccess(collector.createAccess(write.operations().get(index), isExplicit));
         }
         if (write.conditions() != null) {
-            write.conditions().conditions().forEach(condition -> collector.addCondition(condition, true));
+            for (Condition condition : write.conditions().conditions()) {
+                collector.addCondition(condition, true);
+            }
         }
         return collector.rows;
     }
@@ -148,9 +150,7 @@ final class RowAccessCollector {
     private RowAccess createUpsertAccess(RowOperation.Upsert upsert) {
         boolean setsLiveness = upsert.isInsert() && !table.isStaticClustering(upsert.clustering());
         long assignedMask = setsLiveness ? RowAccess.LIVENESS_BIT : 0;
-        boolean mayDeleteValue = !upsert.elementUpdates().isEmpty()
-                && upsert.elementUpdates().stream()
-                        .anyMatch(update -> update.kind() == ElementUpdate.Kind.REMOVE || update.value() == null);
+        boolean mayDeleteValue = false;
         long storedMask = 0;
         for (RowOperation.Assignment assignment : upsert.assignments()) {
             assignedMask |= RowAccess.getColumnBit(assignment.columnId());
@@ -158,14 +158,14 @@ final class RowAccessCollector {
             mayDeleteValue |= !storesValue;
             storedMask |= storesValue ? RowAccess.getColumnBit(assignment.columnId()) : 0;
         }
-        // A TTL ends after the write's own entry, and so after every condition that has overtaken the write.
-        boolean mayRemoveRow = mayDeleteValue && !setsLiveness;
-        long writtenMask = assignedMask | CREATION_BIT | (mayRemoveRow ? REMOVAL_BIT : 0);
+        long writtenMask = assignedMask | CREATION_BIT;
         long elementMask = (assignedMask & OTHER_COLUMNS_BIT) == 0 ? 0 : ANY_ELEMENT;
         long updatedMask = 0;
         long rowHash = hashRow(upsert.clustering());
         ListAccess lists = ListAccess.NONE;
-        for (ElementUpdate update : upsert.elementUpdates()) {
+        for (int index = 0; index < upsert.elementUpdates().size(); index++) {
+            ElementUpdate update = upsert.elementUpdates().get(index);
+            mayDeleteValue |= update.kind() == ElementUpdate.Kind.REMOVE || update.value() == null;
             long columnBit = RowAccess.getColumnBit(update.columnId());
             writtenMask |= columnBit;
             elementMask |= computeElementMask(update);
@@ -175,6 +175,8 @@ final class RowAccessCollector {
             }
             updatedMask |= columnBit;
         }
+        // A TTL ends after the write's own entry, and so after every condition that has overtaken the write.
+        writtenMask |= mayDeleteValue && !setsLiveness ? REMOVAL_BIT : 0;
         return new RowAccess(
                 rowHash,
                 writtenMask,

@@ -1,5 +1,8 @@
 package io.rangeview.table.order;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
 import org.agrona.collections.IntHashSet;
@@ -9,11 +12,16 @@ import org.agrona.collections.Long2LongHashMap;
 final class WrittenCells {
     private final Long2LongHashMap writtenMasksByRow = new Long2LongHashMap(0);
     private final Long2LongHashMap wholeColumnMasksByRow = new Long2LongHashMap(0);
-    private final IntHashSet elementHashes = new IntHashSet();
+    /** Null until a write names an element. */
+    private @Nullable IntHashSet elementHashes;
 
     /** Returns whether that has added a cell. */
     boolean addWrite(RecentWrite write) {
-        boolean hasGrown = elementHashes.addAll(write.getElementHashes());
+        boolean hasGrown = false;
+        if (!write.getElementHashes().isEmpty()) {
+            elementHashes = elementHashes == null ? new IntHashSet() : elementHashes;
+            hasGrown = elementHashes.addAll(write.getElementHashes());
+        }
         for (RowAccess row : write.rows()) {
             hasGrown |= addMask(writtenMasksByRow, row, row.writtenMask());
             hasGrown |= addMask(wholeColumnMasksByRow, row, write.getWholeColumnMask(row));
@@ -22,15 +30,23 @@ final class WrittenCells {
     }
 
     boolean sharesRowWith(RecentWrite write) {
-        return write.rows().stream().anyMatch(row -> getMask(writtenMasksByRow, row) != 0);
+        for (RowAccess row : write.rows()) {
+            if (getMask(writtenMasksByRow, row) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether {@code write} changes or tests one of them. */
     boolean isUsedBy(RecentWrite write) {
-        boolean sharesElement = write.getElementHashes().stream().anyMatch(elementHashes::contains);
-        return write.rows().stream()
-                .anyMatch(row -> write.usesCell(
-                        row, getMask(writtenMasksByRow, row), getMask(wholeColumnMasksByRow, row), sharesElement));
+        boolean sharesElement = elementHashes != null && !Collections.disjoint(elementHashes, write.getElementHashes());
+        for (RowAccess row : write.rows()) {
+            if (write.usesCell(row, getMask(writtenMasksByRow, row), getMask(wholeColumnMasksByRow, row), sharesElement)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean addMask(Long2LongHashMap masksByRow, RowAccess row, long mask) {

@@ -1,5 +1,7 @@
 package io.rangeview.table.recent;
 
+import org.agrona.collections.Int2ObjectHashMap;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -43,7 +45,7 @@ public final class AttemptMarks implements Encodable {
     /** The content of {@link #sendMicrosByWriter} at the last removal. */
     private final Long2LongHashMap removedMicrosByWriter = new Long2LongHashMap(ABSENT);
 
-    private final Map<Integer, Long> removalMicrosByNameBucket = new TreeMap<>();
+    private final Int2ObjectHashMap<Long> removalMicrosByNameBucket = new Int2ObjectHashMap<>();
 
     /** False only if {@link #removalMicrosByNameBucket} is empty, which spares each write a cache miss. */
     private boolean hasRemovals;
@@ -66,7 +68,7 @@ public final class AttemptMarks implements Encodable {
             return;
         }
         removalMicrosByNameBucket.values().removeIf(micros -> micros < leaderTimeMicros - 2 * MAX_OFFSET_MICROS);
-        tables.forEach(table -> removalMicrosByNameBucket.merge(getNameBucket(table), leaderTimeMicros, Math::max));
+        tables.forEach(table -> removalMicrosByNameBucket.merge(getNameBucket(table), Long.valueOf(leaderTimeMicros), Math::max));
         hasRemovals = true;
         removedMicrosByWriter.clear();
         removedMicrosByWriter.putAll(sendMicrosByWriter);
@@ -104,8 +106,7 @@ public final class AttemptMarks implements Encodable {
         writeBounds(sendMicrosByWriter, writer);
         writeBounds(removedMicrosByWriter, writer);
         writer.writeVarLong(removalMicrosByNameBucket.size());
-        removalMicrosByNameBucket.forEach(
-                (bucket, micros) -> writer.writeVarLong(bucket).writeLong(micros));
+        new TreeMap<>(removalMicrosByNameBucket).forEach((bucket, micros) -> writer.writeVarLong(bucket).writeLong(micros));
     }
 
     public void readMarks(ByteReader reader) {
@@ -113,7 +114,7 @@ public final class AttemptMarks implements Encodable {
         readBounds(reader, removedMicrosByWriter);
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             hasRemovals = true;
-            removalMicrosByNameBucket.put(reader.readVarInt(), reader.readLong());
+            removalMicrosByNameBucket.put(reader.readVarInt(), Long.valueOf(reader.readLong()));
         }
     }
 

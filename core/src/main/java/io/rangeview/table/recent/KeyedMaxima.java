@@ -1,5 +1,7 @@
 package io.rangeview.table.recent;
 
+import java.util.Arrays;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -17,22 +19,28 @@ final class KeyedMaxima implements Encodable {
 
     /** A time that is further after {@code nowMicros} than clocks may differ never raises the bounds of other keys that far. */
     void addMicros(long key, long micros, long nowMicros) {
-        if (micros <= sharedMicros) {
-            return;
-        }
-        microsByKey.put(key, Math.max(micros, microsByKey.get(key)));
-        if (microsByKey.size() > MAX_KEY_COUNT) {
-            long medianMicros = microsByKey.values().stream()
-                    .mapToLong(Long::longValue)
-                    .sorted()
-                    .toArray()[MAX_KEY_COUNT / 2];
-            for (long otherKey : listKeys()) {
-                if (microsByKey.get(otherKey) <= medianMicros) {
-                    microsByKey.remove(otherKey);
-                }
+        if (micros > sharedMicros && micros > microsByKey.get(key)) {
+            microsByKey.put(key, micros);
+            if (microsByKey.size() > MAX_KEY_COUNT) {
+                evictEarlierHalf(nowMicros);
             }
-            sharedMicros = Math.max(sharedMicros, Math.min(medianMicros, nowMicros + ClusterClock.TOLERANCE_MICROS));
         }
+    }
+
+    private void evictEarlierHalf(long nowMicros) {
+        long[] keys = copyKeys();
+        long[] times = new long[keys.length];
+        Arrays.setAll(times, index -> microsByKey.get(keys[index]));
+        long[] sortedTimes = times.clone();
+        Arrays.sort(sortedTimes);
+        long medianMicros = sortedTimes[MAX_KEY_COUNT / 2];
+        microsByKey.clear();
+        for (int index = 0; index < keys.length; index++) {
+            if (times[index] > medianMicros) {
+                microsByKey.put(keys[index], times[index]);
+            }
+        }
+        sharedMicros = Math.max(sharedMicros, Math.min(medianMicros, nowMicros + ClusterClock.TOLERANCE_MICROS));
     }
 
     /** Returns 0 if no time was added. */
@@ -54,7 +62,16 @@ final class KeyedMaxima implements Encodable {
 
     /** Sorts the keys, because the order of the map depends on its history. */
     private long[] listKeys() {
-        return microsByKey.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+        long[] keys = copyKeys();
+        Arrays.sort(keys);
+        return keys;
+    }
+
+    private long[] copyKeys() {
+        long[] keys = new long[microsByKey.size()];
+        Long2LongHashMap.KeyIterator iterator = microsByKey.keySet().iterator();
+        Arrays.setAll(keys, _ -> iterator.nextValue());
+        return keys;
     }
 
     void readMaxima(ByteReader reader) {

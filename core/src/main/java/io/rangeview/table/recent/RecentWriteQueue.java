@@ -1,5 +1,7 @@
 package io.rangeview.table.recent;
 
+import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -49,7 +51,7 @@ final class RecentWriteQueue implements Encodable {
 
     private static final int FIELD_COUNT = 9;
     private static final long NOT_PLAIN = Long.MIN_VALUE;
-    private static final int BUCKET_COUNT = 128;
+    private static final int BUCKET_COUNT = 1024;
 
     /** An array is shrunk if it is used less than this fraction. */
     private static final int SHRINK_DIVISOR = 4;
@@ -195,7 +197,8 @@ final class RecentWriteQueue implements Encodable {
             }
             address = followLink(address, (int) getField(address, LINKS));
         }
-        return writes.reversed();
+        Collections.reverse(writes);
+        return writes;
     }
 
     /** Returns that of the partition's last write from the session of {@code sequence}. */

@@ -1,5 +1,7 @@
 package io.rangeview.table.recent;
 
+import org.agrona.collections.Long2ObjectHashMap;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -25,8 +27,8 @@ final class Session implements Encodable {
     private long highestSequence = -1;
     private long lastUse;
 
-    /** The outcomes of those writes in {@code sequences} that were not applied; null if there are none. */
-    private @Nullable Map<Long, WriteOutcome> unappliedOutcomes;
+    /** The outcomes of those writes in {@code sequences} that were not applied; null until there is one. */
+    private @Nullable Long2ObjectHashMap<WriteOutcome> unappliedOutcomes;
 
     /** Returns the number that the last {@link #addOutcome} got. */
     long getLastUse() {
@@ -58,8 +60,11 @@ final class Session implements Encodable {
     void addOutcome(WriteOutcome outcome, long useNumber) {
         WriteId id = outcome.id();
         lastUse = useNumber;
-        highestSequence = Math.max(highestSequence, id.sequence());
         lowWaterMark = Math.max(lowWaterMark, id.lowWaterMark());
+        if (highestSequence < lowWaterMark && unappliedOutcomes == null) {
+            count = 0; // This spares the cache miss of reading the ring.
+        }
+        highestSequence = Math.max(highestSequence, id.sequence());
         while (count > 0 && getSequence(0) < lowWaterMark) {
             removeFirst();
         }
@@ -77,7 +82,7 @@ final class Session implements Encodable {
             writer.writeVarLong(getSequence(index));
         }
         writer.writeList(
-                unappliedOutcomes == null ? List.of() : List.copyOf(unappliedOutcomes.values()), WriteOutcome::writeTo);
+                unappliedOutcomes == null ? List.of() : List.copyOf(new TreeMap<>(unappliedOutcomes).values()), WriteOutcome::writeTo);
     }
 
     static Session readFrom(ByteReader reader, int formatVersion) {
@@ -111,7 +116,7 @@ final class Session implements Encodable {
     private void removeFirst() {
         if (unappliedOutcomes != null) {
             unappliedOutcomes.remove(getSequence(0));
-            unappliedOutcomes = unappliedOutcomes.isEmpty() ? null : unappliedOutcomes;
+            
         }
         firstIndex = (firstIndex + 1) & (sequences.length - 1);
         count--;
@@ -119,7 +124,7 @@ final class Session implements Encodable {
 
     private void addUnapplied(WriteOutcome outcome) {
         if (unappliedOutcomes == null) {
-            unappliedOutcomes = new TreeMap<>();
+            unappliedOutcomes = new Long2ObjectHashMap<>();
         }
         unappliedOutcomes.put(outcome.id().sequence(), outcome);
     }

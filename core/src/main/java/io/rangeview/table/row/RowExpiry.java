@@ -26,12 +26,18 @@ public final class RowExpiry implements Encodable {
     private final long rowStartSeconds;
 
     private final long rowExpirySeconds;
+    private final long firstExpirySeconds;
     private final List<CellExpiry> cells;
 
     private RowExpiry(long rowStartSeconds, long rowExpirySeconds, List<CellExpiry> cells) {
         this.rowStartSeconds = rowStartSeconds;
         this.rowExpirySeconds = rowExpirySeconds;
         this.cells = cells;
+        long firstSeconds = rowExpirySeconds;
+        for (int index = 0; index < cells.size(); index++) {
+            firstSeconds = getEarlier(firstSeconds, cells.get(index).getFirstExpirySeconds());
+        }
+        this.firstExpirySeconds = firstSeconds;
     }
 
     /** Returns the expiry of a base row, which lives as long as its liveness marker or any of its values. */
@@ -93,11 +99,7 @@ public final class RowExpiry implements Encodable {
 
     /** Returns when the first value, or the row, expires. */
     public long getFirstExpirySeconds() {
-        long firstSeconds = rowExpirySeconds;
-        for (CellExpiry cell : cells) {
-            firstSeconds = getEarlier(firstSeconds, cell.getFirstExpirySeconds());
-        }
-        return firstSeconds;
+        return firstExpirySeconds;
     }
 
     /** Returns the time before which nothing is hidden, so that a read need not decode this object. */
@@ -149,7 +151,10 @@ public final class RowExpiry implements Encodable {
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(rowExpirySeconds).writeList(cells, CellExpiry::writeTo);
+        writer.writeVarLong(rowExpirySeconds).writeVarLong(cells.size());
+        for (int index = 0; index < cells.size(); index++) {
+            cells.get(index).writeTo(writer);
+        }
         if (rowStartSeconds != 0) {
             writer.writeVarLong(rowStartSeconds);
         }
@@ -158,7 +163,11 @@ public final class RowExpiry implements Encodable {
     static RowExpiry decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         long rowExpirySeconds = reader.readVarLong();
-        List<CellExpiry> cells = reader.readList(CellExpiry::readFrom);
+        int cellCount = reader.readCount();
+        List<CellExpiry> cells = new ArrayList<>(cellCount);
+        for (int index = 0; index < cellCount; index++) {
+            cells.add(CellExpiry.readFrom(reader));
+        }
         return new RowExpiry(reader.hasRemaining() ? reader.readVarLong() : 0, rowExpirySeconds, cells);
     }
 

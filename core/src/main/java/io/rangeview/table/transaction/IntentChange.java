@@ -22,6 +22,9 @@ sealed interface IntentChange extends Encodable {
     int RESERVE_RANK_TAG = 7;
     int REPORT_FOREIGN_WRITE_TAG = 8;
 
+    int ESTIMATED_ADD_BYTES = 384;
+    int ESTIMATED_CHANGE_BYTES = 160;
+
     record Add(Intent intent) implements IntentChange {
         @Override
         public void writeTo(ByteWriter writer) {
@@ -86,9 +89,12 @@ sealed interface IntentChange extends Encodable {
         }
     }
 
+    /** @param changes not empty */
     static byte[] encodeChanges(List<IntentChange> changes) {
-        ByteWriter writer = new ByteWriter();
-        changes.forEach(change -> change.writeTo(writer));
+        ByteWriter writer = new ByteWriter(changes.get(0) instanceof Add ? ESTIMATED_ADD_BYTES : ESTIMATED_CHANGE_BYTES);
+        for (int index = 0; index < changes.size(); index++) {
+            changes.get(index).writeTo(writer);
+        }
         return writer.toByteArray();
     }
 

@@ -347,8 +347,10 @@ public final class IntentMonitor {
     private void trackIntentChange(long index, long nowNanos, List<Waiter> wokenWaiters) {
         Progress progress = getProgress(index);
         progress.changeNanos = nowNanos;
-        wokenWaiters.addAll(progress.waiters);
-        progress.waiters.clear();
+        if (!progress.waiters.isEmpty()) {
+            wokenWaiters.addAll(progress.waiters);
+            progress.waiters.clear();
+        }
         Intent intent = table.findIntent(index);
         if (intent != null) {
             changedPartitions.add(intent.partition());

@@ -207,12 +207,8 @@ public final class IntentTable {
     void applyChange(IntentChange change) {
         switch (change) {
             case IntentChange.Add(Intent intent) -> linkIntent(intent);
-            case IntentChange.Update(long index, Intent.Status status) ->
-                linkIntent(unlinkIntent(index).withStatus(status));
-            case IntentChange.Remove(long index) -> {
-                unlinkIntent(index);
-                intentsByIndex.remove(index);
-            }
+            case IntentChange.Update(long index, Intent.Status status) -> replaceIntent(index, status);
+            case IntentChange.Remove(long index) -> replaceIntent(index, null);
             case IntentChange.Decide(Decision decision) -> decisions.put(decision.transactionId(), decision);
             case IntentChange.Forget(TransactionId transactionId) -> decisions.remove(transactionId);
             case IntentChange.Fence fence -> minInitialRank = fence.minInitialRank();
@@ -229,39 +225,50 @@ public final class IntentTable {
     }
 
     private void linkIntent(Intent intent) {
+        countIntent(intent, 1);
+        indexIntent(intent, null);
+    }
+
+    /** @param queue that of the partition, or null to look it up */
+    private void indexIntent(Intent intent, @Nullable PartitionQueue queue) {
         intentsByIndex.put(intent.index(), intent);
-        byteCount += intent.byteCount();
-        intervalCount += intent.locks().intervals().size();
-        conditionalPartCount += intent.partId() != null && intent.hasConditions() ? 1 : 0;
         if (intent.partId() != null) {
             intentsByPartId.put(intent.partId(), intent);
         }
         if (intent.getStage() != Stage.DELETING) {
-            queues.computeIfAbsent(intent.partition(), _ -> new PartitionQueue())
+            (queue != null ? queue : queues.computeIfAbsent(intent.partition(), _ -> new PartitionQueue()))
                     .addIntent(intent);
         }
     }
 
-    /** Leaves the intent in {@link #intentsByIndex}, so that an update keeps the order of arrival. */
-    private Intent unlinkIntent(long index) {
-        Intent intent = intentsByIndex.get(index);
+    private void countIntent(Intent intent, int sign) {
+        byteCount += (long) sign * intent.byteCount();
+        intervalCount += sign * intent.locks().intervals().size();
+        conditionalPartCount += intent.partId() != null && intent.hasConditions() ? sign : 0;
+    }
+
+    /** An update keeps the order of arrival. {@code status} is null to remove the intent. */
+    private void replaceIntent(long index, Intent.@Nullable Status status) {
+        Intent intent = status == null ? intentsByIndex.remove(index) : intentsByIndex.get(index);
         if (intent == null) {
             throw new DecodingException("no intent has index " + index);
         }
-        byteCount -= intent.byteCount();
-        intervalCount -= intent.locks().intervals().size();
-        conditionalPartCount -= intent.partId() != null && intent.hasConditions() ? 1 : 0;
-        intentsByPartId.remove(intent.partId());
-        if (intent.getStage() != Stage.DELETING) {
-            queues.computeIfPresent(intent.partition(), (_, queue) -> {
-                queue.removeIntent(intent);
-                return queue.isEmpty() ? null : queue;
-            });
+        PartitionQueue queue = intent.getStage() == Stage.DELETING ? null : queues.get(intent.partition());
+        if (queue != null) {
+            queue.removeIntent(intent);
         }
         if (intent.getStage() == Stage.COMMITTED) {
             appliedRanks.addRank(
                     intent.partition().token(), intent.getPosition().rank());
         }
-        return intent;
+        if (status != null) {
+            indexIntent(intent.withStatus(status), queue);
+        } else {
+            countIntent(intent, -1);
+            intentsByPartId.remove(intent.partId());
+        }
+        if (queue != null && queue.isEmpty()) {
+            queues.remove(intent.partition());
+        }
     }
 }

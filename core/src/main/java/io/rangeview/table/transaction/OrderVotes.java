@@ -206,11 +206,19 @@ final class OrderVotes {
     }
 
     private boolean hasFlag(int flag) {
-        return Arrays.stream(votesByPart).anyMatch(vote -> vote.hasFlag(flag));
+        for (OrderVote vote : votesByPart) {
+            if (vote.hasFlag(flag)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long hashRows(PartitionWrite part) {
         long partitionHash = Hashes.combine(part.tableId(), part.computeToken());
+        if (part.operations().size() == 1) {
+            return Hashes.combine(partitionHash, hashRows(part.operations().getFirst()));
+        }
         return part.operations().stream()
                 .mapToLong(operation -> Hashes.combine(partitionHash, hashRows(operation)))
                 .distinct()
@@ -229,6 +237,10 @@ final class OrderVotes {
     }
 
     private static long hashKey(List<byte[]> values) {
-        return values.stream().mapToLong(Hashes::hashBytes).reduce(0, Hashes::combine);
+        long hash = 0;
+        for (byte[] value : values) {
+            hash = Hashes.combine(hash, Hashes.hashBytes(value));
+        }
+        return hash;
     }
 }
