@@ -1,5 +1,7 @@
 package io.rangeview.table.apply;
 
+import io.rangeview.table.edit.StampOrigin;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
@@ -74,6 +76,8 @@ final class WriteApplier {
     /** Returns the write's outcome if this entry finished it. */
     @Nullable
     WriteOutcome applyWrite(Command.Write command) {
+        state.prefetchWriteState(
+                command.id(), StampOrigin.toWriterBits(command.write().timestamp().writerId()));
         return isRetry(command.id()) ? null : finishWrite(command, WriteStages.decideWrite(context, command));
     }
 

@@ -1,5 +1,8 @@
 package io.rangeview.table.edit;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.schema.RowKeys;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.schema.KeyRange;
@@ -28,13 +31,17 @@ public final class RowBuffer {
     /** Above the key bytes of any step, so that {@link #listKeys} includes the first key of the next step. */
     private static final long MAX_LISTED_KEY_BYTES = PartitionEditor.MAX_DELETED_BYTES_PER_ENTRY + (1 << 20);
 
-    private static final int MAX_UNINDEXED_COUNT = 32;
+    private static final int MAX_UNINDEXED_COUNT = 256;
+    private static final long[] NO_FINGERPRINTS = {};
     private static final RowMutation[] NO_MUTATIONS = {};
 
     private final StoreReader store;
     private final ApplyBudget budget;
     /** The latest mutations, oldest first. Most batches have few, and so need no index. */
     private RowMutation[] unindexedMutations = NO_MUTATIONS;
+
+    /** For each of those, some bytes of its key, so that a search compares few keys. */
+    private long[] fingerprints = NO_FINGERPRINTS;
 
     private int unindexedCount;
 
@@ -147,20 +154,29 @@ public final class RowBuffer {
         if (unindexedCount == MAX_UNINDEXED_COUNT) {
             updateIndex();
         } else if (unindexedCount == unindexedMutations.length) {
-            unindexedMutations =
-                    unindexedCount == 0 ? new RowMutation[4] : Arrays.copyOf(unindexedMutations, MAX_UNINDEXED_COUNT);
+            unindexedMutations = unindexedCount == 0 ? new RowMutation[4] : Arrays.copyOf(unindexedMutations, 4 * unindexedCount);
+            fingerprints = unindexedCount == 0 ? new long[4] : Arrays.copyOf(fingerprints, 4 * unindexedCount);
         }
+        fingerprints[unindexedCount] = computeFingerprint(mutation.key());
         unindexedMutations[unindexedCount++] = mutation;
         mutation.addTo(getWrites());
     }
 
     private @Nullable RowMutation findMutation(byte[] key) {
+        long fingerprint = computeFingerprint(key);
         for (int mutationIndex = unindexedCount - 1; mutationIndex >= 0; mutationIndex--) {
-            if (Arrays.equals(unindexedMutations[mutationIndex].key(), key)) {
+            if (fingerprints[mutationIndex] == fingerprint &&Arrays.equals(unindexedMutations[mutationIndex].key(), key)) {
                 return unindexedMutations[mutationIndex];
             }
         }
         return index == null ? null : index.lastMutations().get(key);
+    }
+
+    /** Combines the token with the end of the key, in which the rows of one partition mostly differ. */
+    private static long computeFingerprint(byte[] key) {
+        return key.length < RowKeys.TOKEN_PREFIX_BYTES
+                ? 0
+                : ByteReader.getLong(key, Integer.BYTES) + ByteReader.getLong(key, key.length - Long.BYTES);
     }
 
     private boolean hasMutations() {

@@ -50,6 +50,11 @@ public final class AttemptMarks implements Encodable {
     /** False only if {@link #removalMicrosByNameBucket} is empty, which spares each write a cache miss. */
     private boolean hasRemovals;
 
+    /** Loads what a write of the writer needs, and returns a meaningless value. */
+    public long prefetchWriter(long writerBits) {
+        return sendMicrosByWriter.get(writerBits);
+    }
+
     public void addMark(AttemptMark mark) {
         if (mark.sendMicros() > sendMicrosByWriter.get(mark.writerBits())) {
             sendMicrosByWriter.put(mark.writerBits(), mark.sendMicros());

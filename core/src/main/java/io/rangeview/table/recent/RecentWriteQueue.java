@@ -150,6 +150,15 @@ final class RecentWriteQueue implements Encodable {
         return true;
     }
 
+    /** Loads the last header of the writer, and the space of the next write. Returns a meaningless value. */
+    long prefetchWriter(long writerId) {
+        if (writeCount == 0 || encodingsLength == encodings.length) {
+            return 0;
+        }
+        long sum = encodings[encodingsLength] + getField(getEndAddress(), LINKS);
+        return sum + getField(Math.max(firstAddress, lastAddressByWriter.get(writerId)), MAX_TIMESTAMP);
+    }
+
     long getFirstAddress() {
         return firstAddress;
     }

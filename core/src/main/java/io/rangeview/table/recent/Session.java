@@ -57,6 +57,11 @@ final class Session implements Encodable {
         return null;
     }
 
+    /** Returns a meaningless value. */
+    long prefetchSequences() {
+        return getSequence(0);
+    }
+
     void addOutcome(WriteOutcome outcome, long useNumber) {
         WriteId id = outcome.id();
         lastUse = useNumber;

@@ -36,6 +36,12 @@ public final class SessionTable implements Encodable {
         return session == null ? null : session.findOutcome(id);
     }
 
+    /** Loads what a write with {@code id} needs, and returns a meaningless value. */
+    public long prefetchSession(WriteId id) {
+        Session session = sessions.get(id.sessionId());
+        return session == null ? 0 : session.prefetchSequences();
+    }
+
     public RecentHashes getAppliedHashes() {
         return appliedHashes;
     }

@@ -55,18 +55,23 @@ public record Stamp(long micros, long origin, long expiresAtSeconds, boolean isO
     /** Decodes the stamp at a result of {@link #skipStamp}. */
     static Stamp readAt(byte[] record, int offset) {
         return new Stamp(
-                ByteReader.getLong(record, offset),
-                ByteReader.getLong(record, offset + Long.BYTES),
-                hasExpiryAt(record, offset) ? readExpiryAt(record, offset) : 0,
-                false);
+                readMicrosAt(record, offset), readOriginAt(record, offset), readExpiryAt(record, offset), false);
+    }
+
+    static long readMicrosAt(byte[] record, int offset) {
+        return ByteReader.getLong(record, offset);
+    }
+
+    static long readOriginAt(byte[] record, int offset) {
+        return ByteReader.getLong(record, offset + Long.BYTES);
     }
 
     static boolean hasExpiryAt(byte[] record, int offset) {
         return record[offset + EXPIRY_OFFSET] != 0;
     }
 
-    private static long readExpiryAt(byte[] record, int offset) {
-        return new ByteReader(record, offset + EXPIRY_OFFSET, record.length - offset - EXPIRY_OFFSET).readVarLong();
+    static long readExpiryAt(byte[] record, int offset) {
+        return !hasExpiryAt(record, offset) ? 0 : new ByteReader(record, offset + EXPIRY_OFFSET, record.length - offset - EXPIRY_OFFSET).readVarLong();
     }
 
     public static Stamp readFrom(ByteReader reader) {

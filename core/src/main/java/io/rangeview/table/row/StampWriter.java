@@ -40,7 +40,9 @@ final class StampWriter {
     void clearStamps() {
         stampCount = 0;
         lastOffset = RowImage.NO_STAMP;
-        timeFilter = null;
+        if (timeFilter != null) {
+            timeFilter = null;
+        }
     }
 
     void writeStamp(@Nullable Stamp stamp, ByteWriter writer) {
@@ -58,8 +60,12 @@ final class StampWriter {
             writer.writeVarLong(lastNumber);
             return;
         }
-        Stamp stamp = Stamp.readAt(record, offset);
-        lastNumber = writeStamp(stamp.micros(), stamp.origin(), stamp.expiresAtSeconds(), false, writer);
+        lastNumber = writeStamp(
+                Stamp.readMicrosAt(record, offset),
+                Stamp.readOriginAt(record, offset),
+                Stamp.readExpiryAt(record, offset),
+                false,
+                writer);
         lastOffset = offset;
     }
 

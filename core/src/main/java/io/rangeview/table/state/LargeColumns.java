@@ -1,5 +1,9 @@
 package io.rangeview.table.state;
 
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.TreeMap;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -10,11 +14,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * The columns of which a range has ever stored a large cell. A write over an unknown version of a row deletes those that
- * the new version lacks, so no large cell outlives its row. One thread adds, and any thread may read.
+ * The columns of which a range has ever stored a large cell. A write over an unknown version of a row deletes those that the
+ * new version lacks, so no large cell outlives its row. One thread adds, and any thread may read.
  */
 public final class LargeColumns implements Encodable {
-    private final Map<Integer, List<Integer>> columnIdsByTableId = new ConcurrentSkipListMap<>();
+    /** A published map is never changed. */
+    private volatile Int2ObjectHashMap<List<Integer>> columnIdsByTableId = new Int2ObjectHashMap<>();
 
     public List<Integer> getColumnIds(int tableId) {
         return columnIdsByTableId.getOrDefault(tableId, List.of());
@@ -27,25 +32,42 @@ public final class LargeColumns implements Encodable {
         }
         List<Integer> columnIds = new ArrayList<>(getColumnIds(tableId));
         columnIds.add(columnId);
-        columnIdsByTableId.put(tableId, columnIds.stream().sorted().toList());
+        changeColumns(columns -> columns.put(tableId, columnIds.stream().sorted().toList()));
         return true;
     }
 
     void removeDroppedTables(Schema schema) {
-        columnIdsByTableId.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null);
+        changeColumns(columns -> columns.keySet().removeIf(tableId -> schema.findStoredTable(tableId) == null));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(columnIdsByTableId.size());
-        columnIdsByTableId.forEach((tableId, columnIds) ->
+        Map<Integer, List<Integer>> columns = copyColumns();
+        writer.writeVarLong(columns.size());
+        columns.forEach((tableId, columnIds) ->
                 writer.writeVarLong(tableId).writeList(columnIds, (columnId, output) -> output.writeVarLong(columnId)));
     }
 
     void readColumns(ByteReader reader) {
-        int tableCount = reader.readCount();
-        for (int index = 0; index < tableCount; index++) {
-            columnIdsByTableId.put(reader.readVarInt(), reader.readList(ByteReader::readVarInt));
-        }
+        changeColumns(columns -> {
+            for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+                columns.put(reader.readVarInt(), reader.readList(ByteReader::readVarInt));
+            }
+        });
+    }
+
+    private void changeColumns(Consumer<Map<Integer, List<Integer>>> change) {
+        Map<Integer, List<Integer>> columns = copyColumns();
+        change.accept(columns);
+        Int2ObjectHashMap<List<Integer>> newColumns = new Int2ObjectHashMap<>();
+        newColumns.putAll(columns);
+        columnIdsByTableId = newColumns;
+    }
+
+    /** The map's iterators are shared objects, so this uses none. */
+    private Map<Integer, List<Integer>> copyColumns() {
+        Map<Integer, List<Integer>> columns = new TreeMap<>();
+        columnIdsByTableId.forEachInt(columns::put);
+        return columns;
     }
 }

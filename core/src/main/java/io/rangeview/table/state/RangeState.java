@@ -1,5 +1,7 @@
 package io.rangeview.table.state;
 
+import io.rangeview.table.changelog.WriteId;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -85,6 +87,10 @@ public final class RangeState {
 
     /** As {@link #mayHaveUnfinishedWork()}. */
     private boolean mayHaveUnfinishedWork = true;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchWriteState}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
 
@@ -480,6 +486,18 @@ public final class RangeState {
 
     public void setEntryFormat(EntryFormat format) {
         entryFormat = format;
+    }
+
+    /**
+     * Loads the state that each write needs into the processor's cache. Its first use would wait for one cache line after the other,
+     * but these loads do not depend on each other, and so overlap.
+     */
+    public void prefetchWriteState(WriteId id, long writerBits) {
+        prefetchedSum = sessions.prefetchSession(id)
+                + recentWrites.prefetchWriter(writerBits)
+                + attemptMarks.prefetchWriter(writerBits)
+                + tableDigests.prefetchDigests()
+                + (rowBounds.hasChange() ? 1 : 0);
     }
 
     public void setLeaderTimeMicros(long micros) {

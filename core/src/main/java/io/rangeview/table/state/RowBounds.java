@@ -115,6 +115,10 @@ public final class RowBounds implements Encodable {
         updateSummary();
     }
 
+    boolean hasChange() {
+        return isChanged;
+    }
+
     /** Returns whether the bounds have changed since the last call. The caller must encode them afterwards. */
     boolean takeChange() {
         if (!isChanged) {

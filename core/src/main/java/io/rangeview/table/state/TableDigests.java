@@ -17,6 +17,11 @@ final class TableDigests implements Encodable {
         return offset < entries.length && entries[offset] == tableId ? entries[offset + 1] : 0;
     }
 
+    /** Returns a meaningless value. */
+    long prefetchDigests() {
+        return entries.length;
+    }
+
     void addDelta(int tableId, long digestDelta) {
         int offset = findOffset(tableId);
         if (offset == entries.length || entries[offset] != tableId) {
