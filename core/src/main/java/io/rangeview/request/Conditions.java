@@ -1,10 +1,9 @@
 package io.rangeview.request;
 
-import java.util.ArrayList;
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

@@ -163,7 +163,8 @@ public final class BatchApplier {
                 position.term(),
                 state.getLeaderTimeMicros(),
                 state.getChangeLogBytes(),
-                changes);
+                changes,
+                state.getEntryTimestampMicros());
         ByteSlice encodedRecord = recordWriter.finishRecord(record);
         state.addChangeLogBytes(encodedRecord.getLength());
         recorder.finishBatch();
@@ -229,7 +230,7 @@ public final class BatchApplier {
 
     /** Returns the outcome of the write that {@code command} finished, if any. */
     private @Nullable WriteOutcome applyCommand(Command command, long index) {
-        state.setLeaderTimeMicros(command.leaderTimeMicros());
+        state.startCommand(command.leaderTimeMicros());
         recorder.startCommand();
         WriteOutcome outcome = command instanceof Command.Write write && !state.mayHaveUnfinishedWork()
                 ? writeApplier.applyWrite(write)

@@ -1,7 +1,5 @@
 package io.rangeview.table.apply;
 
-import io.rangeview.table.edit.StampOrigin;
-
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
@@ -22,6 +20,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.RowBuffer;
+import io.rangeview.table.edit.StampOrigin;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.migration.batchstate.BatchDecision;
@@ -77,7 +76,8 @@ final class WriteApplier {
     @Nullable
     WriteOutcome applyWrite(Command.Write command) {
         state.prefetchWriteState(
-                command.id(), StampOrigin.toWriterBits(command.write().timestamp().writerId()));
+                command.id(),
+                StampOrigin.toWriterBits(command.write().timestamp().writerId()));
         return isRetry(command.id()) ? null : finishWrite(command, WriteStages.decideWrite(context, command));
     }
 

@@ -18,6 +18,8 @@ import java.util.List;
  * @param leaderTimeMicros the leader's time in the latest command up to this record's end
  * @param byteOffset the size of all earlier records, trimmed ones included
  * @param entries one for each index from {@code firstIndex}; not empty
+ * @param lastTimestampMicros the range's {@linkplain io.rangeview.table.state.RangeState#getEntryTimestampMicros entry timestamp} at this
+ *     record's end. It follows the entries unless it is 0
  */
 public record ChangeLogRecord(
         long firstIndex,
@@ -25,9 +27,21 @@ public record ChangeLogRecord(
         long lastTerm,
         long leaderTimeMicros,
         long byteOffset,
-        List<EntryChanges> entries)
+        List<EntryChanges> entries,
+        long lastTimestampMicros)
         implements Encodable {
     private static final int FORMAT_VERSION = 3;
+
+    /** Creates a record without an entry timestamp. */
+    public ChangeLogRecord(
+            long firstIndex,
+            long previousChain,
+            long lastTerm,
+            long leaderTimeMicros,
+            long byteOffset,
+            List<EntryChanges> entries) {
+        this(firstIndex, previousChain, lastTerm, leaderTimeMicros, byteOffset, entries, 0);
+    }
 
     public long getLastIndex() {
         return firstIndex + entries.size() - 1;
@@ -63,6 +77,14 @@ public record ChangeLogRecord(
     public void writeTo(ByteWriter writer) {
         writeHeader(writer);
         entries.forEach(entry -> entry.writeTo(writer));
+        writeTrailer(writer);
+    }
+
+    /** Writes all that follows the last entry. */
+    void writeTrailer(ByteWriter writer) {
+        if (lastTimestampMicros != 0) {
+            writer.writeLong(lastTimestampMicros);
+        }
     }
 
     /** Writes all that precedes the first entry. */
@@ -81,7 +103,8 @@ public record ChangeLogRecord(
                 reader.readVarLong(),
                 reader.readLong(),
                 reader.readVarLong(),
-                reader.readList(input -> EntryChanges.readFrom(input, formatVersion)));
+                reader.readList(input -> EntryChanges.readFrom(input, formatVersion)),
+                reader.hasRemaining() ? reader.readLong() : 0);
     }
 
     private static int readFormatVersion(ByteReader reader) {

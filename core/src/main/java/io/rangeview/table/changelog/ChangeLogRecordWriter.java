@@ -35,6 +35,7 @@ public final class ChangeLogRecordWriter {
 
     /** Returns the encoding of {@code record}, whose entries are the added ones. */
     public ByteSlice finishRecord(ChangeLogRecord record) {
+        record.writeTrailer(writer);
         int endOffset = writer.getLength();
         writer.truncate(0);
         // The room also covers the bytes that a variable-length integer overwrites behind its end.

@@ -1,11 +1,10 @@
 package io.rangeview.table.edit;
 
-import io.rangeview.codec.ByteReader;
-import io.rangeview.schema.RowKeys;
-
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
@@ -154,7 +153,8 @@ public final class RowBuffer {
         if (unindexedCount == MAX_UNINDEXED_COUNT) {
             updateIndex();
         } else if (unindexedCount == unindexedMutations.length) {
-            unindexedMutations = unindexedCount == 0 ? new RowMutation[4] : Arrays.copyOf(unindexedMutations, 4 * unindexedCount);
+            unindexedMutations =
+                    unindexedCount == 0 ? new RowMutation[4] : Arrays.copyOf(unindexedMutations, 4 * unindexedCount);
             fingerprints = unindexedCount == 0 ? new long[4] : Arrays.copyOf(fingerprints, 4 * unindexedCount);
         }
         fingerprints[unindexedCount] = computeFingerprint(mutation.key());
@@ -165,7 +165,8 @@ public final class RowBuffer {
     private @Nullable RowMutation findMutation(byte[] key) {
         long fingerprint = computeFingerprint(key);
         for (int mutationIndex = unindexedCount - 1; mutationIndex >= 0; mutationIndex--) {
-            if (fingerprints[mutationIndex] == fingerprint &&Arrays.equals(unindexedMutations[mutationIndex].key(), key)) {
+            if (fingerprints[mutationIndex] == fingerprint
+                    && Arrays.equals(unindexedMutations[mutationIndex].key(), key)) {
                 return unindexedMutations[mutationIndex];
             }
         }

@@ -1,7 +1,5 @@
 package io.rangeview.table.edit;
 
-import java.util.Collections;
-
 import io.rangeview.request.ElementUpdate;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
@@ -21,6 +19,7 @@ import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -448,7 +447,8 @@ public final class RowEditor implements ValueLoader {
 
     /** Omits the updates of dropped columns. */
     private Map<Column, List<ElementUpdate>> groupByColumn(List<ElementUpdate> updates) {
-        Column onlyColumn = updates.size() == 1 ? table.findColumn(updates.getFirst().columnId()) : null;
+        Column onlyColumn =
+                updates.size() == 1 ? table.findColumn(updates.getFirst().columnId()) : null;
         if (onlyColumn != null) {
             return Collections.singletonMap(onlyColumn, updates);
         }

@@ -37,6 +37,10 @@ final class SpeculationCheck {
         IssueTime issueTime = timestamp.issueTime();
         long estimateMicros = Math.min(attempt.sendMicros(), issueTime.latestMicros() - issueTime.uncertaintyMicros());
         long sendMicros = issueTime.isDelayed() ? timestamp.getEarliestIssueMicros() : estimateMicros;
+        // Only another client's write can have replaced another attempt.
+        if (!incoming.hasFlag(LogPosition.IS_PART) && !recentWrites.mayHaveForeignWrite(incoming)) {
+            return;
+        }
         List<RecentWrite> otherWrites = new ArrayList<>(recentWrites.listWrites(incoming.partitionHash()));
         int appliedCount = otherWrites.size();
         // A part is checked only before it joins the queue, whose writes may all precede it.

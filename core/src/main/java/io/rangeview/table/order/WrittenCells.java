@@ -1,12 +1,11 @@
 package io.rangeview.table.order;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowAccess;
+import java.util.Collections;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A superset of the cells and elements that some writes to one partition change. */
 final class WrittenCells {
@@ -42,7 +41,8 @@ final class WrittenCells {
     boolean isUsedBy(RecentWrite write) {
         boolean sharesElement = elementHashes != null && !Collections.disjoint(elementHashes, write.getElementHashes());
         for (RowAccess row : write.rows()) {
-            if (write.usesCell(row, getMask(writtenMasksByRow, row), getMask(wholeColumnMasksByRow, row), sharesElement)) {
+            if (write.usesCell(
+                    row, getMask(writtenMasksByRow, row), getMask(wholeColumnMasksByRow, row), sharesElement)) {
                 return true;
             }
         }

@@ -1,7 +1,5 @@
 package io.rangeview.table.recent;
 
-import org.agrona.collections.Int2ObjectHashMap;
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -12,9 +10,9 @@ import io.rangeview.schema.Table;
 import io.rangeview.table.changelog.AttemptMark;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +71,8 @@ public final class AttemptMarks implements Encodable {
             return;
         }
         removalMicrosByNameBucket.values().removeIf(micros -> micros < leaderTimeMicros - 2 * MAX_OFFSET_MICROS);
-        tables.forEach(table -> removalMicrosByNameBucket.merge(getNameBucket(table), Long.valueOf(leaderTimeMicros), Math::max));
+        tables.forEach(table ->
+                removalMicrosByNameBucket.merge(getNameBucket(table), Long.valueOf(leaderTimeMicros), Math::max));
         hasRemovals = true;
         removedMicrosByWriter.clear();
         removedMicrosByWriter.putAll(sendMicrosByWriter);
@@ -111,7 +110,8 @@ public final class AttemptMarks implements Encodable {
         writeBounds(sendMicrosByWriter, writer);
         writeBounds(removedMicrosByWriter, writer);
         writer.writeVarLong(removalMicrosByNameBucket.size());
-        new TreeMap<>(removalMicrosByNameBucket).forEach((bucket, micros) -> writer.writeVarLong(bucket).writeLong(micros));
+        new TreeMap<>(removalMicrosByNameBucket)
+                .forEach((bucket, micros) -> writer.writeVarLong(bucket).writeLong(micros));
     }
 
     public void readMarks(ByteReader reader) {

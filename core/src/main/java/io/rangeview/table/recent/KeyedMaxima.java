@@ -1,11 +1,10 @@
 package io.rangeview.table.recent;
 
-import java.util.Arrays;
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.runtime.ClusterClock;
+import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
 
 /** For each key, an upper bound of the times that were added for it. Beyond a limit, the keys with the earlier times share one. */

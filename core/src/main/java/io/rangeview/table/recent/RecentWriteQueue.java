@@ -1,7 +1,5 @@
 package io.rangeview.table.recent;
 
-import java.util.Collections;
-
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -13,6 +11,7 @@ import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.row.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
@@ -197,11 +196,16 @@ final class RecentWriteQueue implements Encodable {
 
     /** Returns the writes to a partition from {@code startAddress} on. */
     List<RecentWrite> listWrites(long partitionHash, long startAddress) {
+        return listWrites(partitionHash, startAddress, _ -> true);
+    }
+
+    /** As {@link #listWrites(long, long)}, but it decodes only those that satisfy {@code addressPredicate}. */
+    List<RecentWrite> listWrites(long partitionHash, long startAddress, LongPredicate addressPredicate) {
         linkBuckets();
         List<RecentWrite> writes = new ArrayList<>();
         long address = buckets[getBucketIndex(partitionHash)];
         while (address >= startAddress) {
-            if (getPartitionHash(address) == partitionHash) {
+            if (getPartitionHash(address) == partitionHash && addressPredicate.test(address)) {
                 writes.add(decodeWrite(address));
             }
             address = followLink(address, (int) getField(address, LINKS));
@@ -215,6 +219,10 @@ final class RecentWriteQueue implements Encodable {
     SessionSequence findLastSequence(SessionSequence sequence, long partitionHash) {
         long address = lastAddressBySessionAndPartition.get(computeKey(sequence, partitionHash));
         return address == NO_ADDRESS ? null : decodeWrite(address).findSequence();
+    }
+
+    boolean isPlainWriteOf(long address, long writerId) {
+        return getField(address, WRITER_ID) == writerId && getField(address, FOREIGN_TIME) != NOT_PLAIN;
     }
 
     long getTimestampMicros(long address) {

@@ -1,7 +1,5 @@
 package io.rangeview.table.recent;
 
-import org.agrona.collections.Long2ObjectHashMap;
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -9,8 +7,8 @@ import io.rangeview.request.RequestException;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +85,8 @@ final class Session implements Encodable {
             writer.writeVarLong(getSequence(index));
         }
         writer.writeList(
-                unappliedOutcomes == null ? List.of() : List.copyOf(new TreeMap<>(unappliedOutcomes).values()), WriteOutcome::writeTo);
+                unappliedOutcomes == null ? List.of() : List.copyOf(new TreeMap<>(unappliedOutcomes).values()),
+                WriteOutcome::writeTo);
     }
 
     static Session readFrom(ByteReader reader, int formatVersion) {
@@ -121,7 +120,6 @@ final class Session implements Encodable {
     private void removeFirst() {
         if (unappliedOutcomes != null) {
             unappliedOutcomes.remove(getSequence(0));
-            
         }
         firstIndex = (firstIndex + 1) & (sequences.length - 1);
         count--;

@@ -71,7 +71,9 @@ public record Stamp(long micros, long origin, long expiresAtSeconds, boolean isO
     }
 
     static long readExpiryAt(byte[] record, int offset) {
-        return !hasExpiryAt(record, offset) ? 0 : new ByteReader(record, offset + EXPIRY_OFFSET, record.length - offset - EXPIRY_OFFSET).readVarLong();
+        return !hasExpiryAt(record, offset)
+                ? 0
+                : new ByteReader(record, offset + EXPIRY_OFFSET, record.length - offset - EXPIRY_OFFSET).readVarLong();
     }
 
     public static Stamp readFrom(ByteReader reader) {

@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.codec.protobuf.ProtobufMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link RangeState}: {@code [0x80][0x00][version:1][message]}. Each array is one part in its own
@@ -28,7 +29,8 @@ record Checkpoint(
         byte[] attemptMarks,
         byte[] intents,
         List<DeferredColumnDrops.Drop> deferredDrops,
-        List<DeferredTruncations.Truncation> deferredTruncations)
+        List<DeferredTruncations.Truncation> deferredTruncations,
+        @Nullable Long entryTimestampMicros)
         implements ProtobufMessage {
     /** The entry format that was current when the encoding of a part last changed. A new part needs no new version. */
     static final int VERSION = 6;

@@ -1,9 +1,5 @@
 package io.rangeview.table.state;
 
-import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.TreeMap;
-
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -11,7 +7,9 @@ import io.rangeview.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * The columns of which a range has ever stored a large cell. A write over an unknown version of a row deletes those that the
@@ -32,7 +30,8 @@ public final class LargeColumns implements Encodable {
         }
         List<Integer> columnIds = new ArrayList<>(getColumnIds(tableId));
         columnIds.add(columnId);
-        changeColumns(columns -> columns.put(tableId, columnIds.stream().sorted().toList()));
+        changeColumns(
+                columns -> columns.put(tableId, columnIds.stream().sorted().toList()));
         return true;
     }
 

@@ -1,7 +1,5 @@
 package io.rangeview.table.state;
 
-import io.rangeview.table.changelog.WriteId;
-
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -25,6 +23,7 @@ import io.rangeview.table.changelog.EntryChanges;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowChange;
+import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
@@ -39,6 +38,7 @@ import io.rangeview.table.recent.SessionTable;
 import io.rangeview.table.transaction.IntentTable;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +75,7 @@ public final class RangeState {
     private AppliedPosition position;
     private long chain;
     private long leaderTimeMicros;
+    private long entryTimestampMicros;
     private EntryFormat entryFormat = EntryFormat.CURRENT;
     private long changeLogBytes;
     private long checkpointIndex;
@@ -143,6 +144,7 @@ public final class RangeState {
         state.checkpointIndex = checkpoint.index();
         state.chain = checkpoint.chain();
         state.leaderTimeMicros = checkpoint.leaderTimeMicros();
+        state.entryTimestampMicros = Objects.requireNonNullElse(checkpoint.entryTimestampMicros(), 0L);
         state.changeLogBytes = checkpoint.changeLogBytes();
         state.checkpointChangeLogBytes = checkpoint.changeLogBytes();
         state.tableDigests.readDigests(new ByteReader(checkpoint.tableDigests()));
@@ -180,7 +182,8 @@ public final class RangeState {
                 attemptMarks.toBytes(),
                 intents.encodeState(),
                 deferredDrops.listDrops(),
-                deferredTruncations.listTruncations());
+                deferredTruncations.listTruncations(),
+                entryTimestampMicros == 0 ? null : entryTimestampMicros);
         return checkpoint.encodeCheckpoint();
     }
 
@@ -260,6 +263,14 @@ public final class RangeState {
 
     public long getLeaderTimeMicros() {
         return leaderTimeMicros;
+    }
+
+    /**
+     * Returns the timestamp of the latest command, or 0 before {@link EntryFormat#FORMAT_8}. It is the leader's time, which can fall,
+     * raised above the previous timestamp. So it rises with each command, and is equal on all replicas.
+     */
+    public long getEntryTimestampMicros() {
+        return entryTimestampMicros;
     }
 
     public long getChangeLogBytes() {
@@ -500,8 +511,12 @@ public final class RangeState {
                 + (rowBounds.hasChange() ? 1 : 0);
     }
 
-    public void setLeaderTimeMicros(long micros) {
+    /** Takes the leader's time from a command, whose format must be set. */
+    public void startCommand(long micros) {
         leaderTimeMicros = micros;
+        if (entryFormat.isAtLeast(EntryFormat.FORMAT_8)) {
+            entryTimestampMicros = Math.max(micros, entryTimestampMicros + 1);
+        }
     }
 
     /** @param recentWriteEncoding that of the {@link EntryChanges#recentWrite}, if there is one */
@@ -529,6 +544,7 @@ public final class RangeState {
         record.listIntentChanges().forEach(intents::replayChanges);
         position = new AppliedPosition(record.getLastIndex(), record.lastTerm(), position.membership());
         leaderTimeMicros = record.leaderTimeMicros();
+        entryTimestampMicros = record.lastTimestampMicros();
         changeLogBytes += encodedRecord.length;
     }
 

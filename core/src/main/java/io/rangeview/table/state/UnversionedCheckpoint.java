@@ -73,6 +73,7 @@ final class UnversionedCheckpoint {
                 new AttemptMarks().toBytes(),
                 new IntentTable().encodeState(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -91,7 +91,8 @@ sealed interface IntentChange extends Encodable {
 
     /** @param changes not empty */
     static byte[] encodeChanges(List<IntentChange> changes) {
-        ByteWriter writer = new ByteWriter(changes.get(0) instanceof Add ? ESTIMATED_ADD_BYTES : ESTIMATED_CHANGE_BYTES);
+        ByteWriter writer =
+                new ByteWriter(changes.get(0) instanceof Add ? ESTIMATED_ADD_BYTES : ESTIMATED_CHANGE_BYTES);
         for (int index = 0; index < changes.size(); index++) {
             changes.get(index).writeTo(writer);
         }

@@ -263,9 +263,13 @@ public final class IntentMonitor {
     public void applyChanges(List<byte[]> encodedChanges) {
         List<Waiter> wokenWaiters = new ArrayList<>(0);
         for (byte[] bytes : encodedChanges) {
-            for (IntentChange change : IntentChange.decodeChanges(bytes)) {
+            List<IntentChange> changes = IntentChange.decodeChanges(bytes);
+            for (IntentChange change : changes) {
                 trackChange(change, wokenWaiters);
                 table.applyChange(change);
+            }
+            if (!changes.isEmpty() && changes.getFirst() instanceof IntentChange.Decide(Decision decision)) {
+                leaveToCommit(decision.transactionId().getHomePart());
             }
         }
         wokenWaiters.forEach(this::advanceWaiter);
@@ -320,6 +324,18 @@ public final class IntentMonitor {
 
     public void close() {
         failWaiters(_ -> true);
+    }
+
+    /**
+     * Proposes no step for a home part that was just decided and delays no other intent, because the entry of its commit applies it.
+     * If that does not come, the next tick proposes the step.
+     */
+    private void leaveToCommit(PartId partId) {
+        Intent part = table.findPart(partId);
+        PartitionQueue queue = part == null ? null : table.findQueue(part.partition());
+        if (part != null && queue != null && queue.getIntentCount() == 1) {
+            changedPartitions.remove(part.partition());
+        }
     }
 
     private void trackChange(IntentChange change, List<Waiter> wokenWaiters) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 
-
 /** Intents in one order, in an array. Most partitions have one, for which a tree costs more than all the rest of its queue. */
 final class SortedIntents extends AbstractList<Intent> implements RandomAccess {
     private static final Intent[] NO_INTENTS = {};

@@ -9,6 +9,7 @@ import io.rangeview.replication.Memberships;
 import io.rangeview.request.ReadResult;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.state.RangeState;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,7 +70,7 @@ class RangeStateTest {
     }
 
     private static RangeState createStateWithFailedConditions(Random random) {
-        RangeState state = new TestRange().state;
+        RangeState state = new TestRange(EntryFormat.FORMAT_3).state;
         ReadResult currentRows = new ReadResult(1, HEX.parseHex(ROWS_HEX), null, List.of());
         for (long sessionId :
                 random.longs(random.nextInt(1, 4), 1, Long.MAX_VALUE).toArray()) {

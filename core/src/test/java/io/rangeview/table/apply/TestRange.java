@@ -30,6 +30,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
@@ -90,7 +91,15 @@ public final class TestRange {
     private long writeCount;
 
     public TestRange() {
-        apply(Command.encodeSetSchema(NOW_MICROS, new RangeSchema(new Schema(1, List.of(), List.of(TABLE, VIEW), 3))));
+        this(EntryFormat.CURRENT);
+    }
+
+    /** @param format that of the entry with the schema */
+    TestRange(EntryFormat format) {
+        byte[] command =
+                Command.encodeSetSchema(NOW_MICROS, new RangeSchema(new Schema(1, List.of(), List.of(TABLE, VIEW), 3)));
+        format.writeFormat(command);
+        apply(command);
     }
 
     public long getAppliedIndex() {
