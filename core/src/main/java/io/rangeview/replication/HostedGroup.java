@@ -548,6 +548,7 @@ final class HostedGroup implements RaftGroup {
         @Override
         public void appendEntries(List<Entry> entries) {
             log.appendEntries(entries);
+            notifier.notifyAppend(entries);
             host.runtime().loop().recordEntries(entries.size());
             host.entryBudget().markCacheChanged();
         }

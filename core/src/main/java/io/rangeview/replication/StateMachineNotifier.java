@@ -1,6 +1,8 @@
 package io.rangeview.replication;
 
+import io.rangeview.raft.Entry;
 import io.rangeview.raft.RaftNode;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Turns the changes of one loop turn into at most one call of each {@link StateMachine} method. */
@@ -28,6 +30,10 @@ final class StateMachineNotifier {
 
     void requireSnapshot(long minIndex) {
         requiredSnapshotIndex = Math.max(requiredSnapshotIndex, minIndex);
+    }
+
+    void notifyAppend(List<Entry> entries) {
+        stateMachine.handleAppend(entries);
     }
 
     void requireFlush() {

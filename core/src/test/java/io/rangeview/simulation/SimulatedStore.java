@@ -50,6 +50,8 @@ public final class SimulatedStore implements Stores {
     private boolean exceedsScanCache;
     private long cachingSnapshotCount;
     private long flushCount;
+    private long requestedKeyCount;
+    private Executor loadCallbackExecutor = Runnable::run;
     private long automaticFlushCount;
     private long readBytes;
     private long writtenBytes;
@@ -113,6 +115,16 @@ public final class SimulatedStore implements Stores {
             }
             write(writes);
         });
+    }
+
+    /** Returns the number of keys that were passed to {@link ResidentAccess#loadKeys}. */
+    public long getRequestedKeyCount() {
+        return requestedKeyCount;
+    }
+
+    /** Sets what reports the end of each {@link ResidentAccess#loadKeys}. */
+    public void setLoadCallbackExecutor(Executor executor) {
+        loadCallbackExecutor = executor;
     }
 
     public SimulatedRangeFiles getRangeFiles() {
@@ -368,7 +380,8 @@ public final class SimulatedStore implements Stores {
 
         @Override
         public void loadKeys(KeyBatch keys, LoadCallback callback) {
-            getAccess().loadKeys(keys, callback);
+            requestedKeyCount += keys.getKeyCount();
+            getAccess().loadKeys(keys, failure -> loadCallbackExecutor.execute(() -> callback.handleLoadEnd(failure)));
         }
 
         @Override

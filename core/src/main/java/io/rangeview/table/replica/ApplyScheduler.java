@@ -53,7 +53,7 @@ final class ApplyScheduler {
 
     private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** From here on, reading the uncached rows together saves more than decoding the entries twice costs. */
+    /** So many entries of one range are a backlog, whose rows the {@link RowLoader} may not have got. They are read together. */
     private static final int MIN_PREFETCHED_ENTRIES = 24;
 
     private static final int MAX_PREFETCHED_KEYS = 512;
@@ -66,6 +66,7 @@ final class ApplyScheduler {
     private final ShortLivedValues shortLivedValues;
     private final CoalescedTask dispatcher;
     private final ApplyPacer pacer;
+    private final RowLoader rowLoader;
     private final ApplyQueue leaderQueue;
     private final ApplyQueue followerQueue;
     private final ApplyQueue slowQueue;
@@ -150,6 +151,11 @@ final class ApplyScheduler {
                 pendingTasks.trackTasks(runtime.foregroundWorkers().withUrgency(Urgency.LOW)), 1);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::dispatchTasks);
         this.pacer = new ApplyPacer(runtime);
+        this.rowLoader = new RowLoader(runtime, store, this::scheduleApply);
+    }
+
+    RowLoader getRowLoader() {
+        return rowLoader;
     }
 
     /** Applies the replica's committed entries soon, if it has any. */
@@ -157,7 +163,8 @@ final class ApplyScheduler {
         if (replica.isClosed()
                 || replica.isApplying()
                 || replica.getRaftGroup().getCommitIndex() <= replica.getAppliedIndex()
-                || pacer.deferApply(replica)) {
+                || pacer.deferApply(replica)
+                || rowLoader.deferApply(replica)) {
             return;
         }
         ApplyQueue queue = chooseQueue(replica);
@@ -321,7 +328,7 @@ final class ApplyScheduler {
     private void prefetchRows(List<Work> works) {
         int entryCount = 0;
         for (Work work : works) {
-            entryCount += work.entries().size();
+            entryCount = Math.max(entryCount, work.entries().size());
         }
         if (entryCount < MIN_PREFETCHED_ENTRIES || !store.hasSlowReads()) {
             return;

@@ -611,7 +611,8 @@ public final class BaseReplica {
 
     /** Returns the next entries to apply; empty if there are none now. */
     List<Entry> fetchCommittedEntries() {
-        List<Entry> entries = getRaftGroup().getCommittedEntries(getAppliedIndex(), MAX_BATCH_BYTES);
+        List<Entry> entries = member.getRowLoader()
+                .selectLoadedEntries(this, getRaftGroup().getCommittedEntries(getAppliedIndex(), MAX_BATCH_BYTES));
         if (skippedIndex > getAppliedIndex()) {
             // The batch ends here, because a later entry that fails too would undo it.
             entries = entries.stream()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
+import io.rangeview.raft.Entry;
 import io.rangeview.raft.RaftNode;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -163,6 +164,13 @@ public final class RangeMember implements StateMachine {
     }
 
     @Override
+    public void handleAppend(List<Entry> entries) {
+        if (replica != null) {
+            getRowLoader().addEntries(replica, entries);
+        }
+    }
+
+    @Override
     public void handleLeaderChange() {
         if (replica != null) {
             replica.getProposer().abandonProposals();
@@ -210,8 +218,8 @@ public final class RangeMember implements StateMachine {
         host.flushReplicas();
     }
 
-    ProposalPrefetcher getProposalPrefetcher() {
-        return host.getProposalPrefetcher();
+    RowLoader getRowLoader() {
+        return host.getRowLoader();
     }
 
     boolean needsUnpacedCopy() {

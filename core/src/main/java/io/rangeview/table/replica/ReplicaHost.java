@@ -58,7 +58,6 @@ public final class ReplicaHost {
     private final DurabilityTracker durabilityTracker;
     private final ApplyScheduler applyScheduler;
     private final IdleCheckpointer checkpointer;
-    private final ProposalPrefetcher proposalPrefetcher;
     private final SnapshotSender snapshotSender;
     private final TransferEndpoint snapshotTransfers;
     private final Int2ObjectHashMap<RangeMember> members = new Int2ObjectHashMap<>();
@@ -97,7 +96,6 @@ public final class ReplicaHost {
         this.applyScheduler =
                 new ApplyScheduler(environment, raftHost.getStallDetector().getStoreTasks(), store);
         this.checkpointer = new IdleCheckpointer(applyScheduler);
-        this.proposalPrefetcher = new ProposalPrefetcher(environment.runtime(), store);
         this.snapshotSender = new SnapshotSender(environment, store, this::findReplica);
         this.snapshotTransfers = new TransferEndpoint(
                 environment.runtime(),
@@ -232,8 +230,8 @@ public final class ReplicaHost {
         return observer;
     }
 
-    ProposalPrefetcher getProposalPrefetcher() {
-        return proposalPrefetcher;
+    RowLoader getRowLoader() {
+        return applyScheduler.getRowLoader();
     }
 
     ApplyScheduler getApplyScheduler() {
@@ -402,6 +400,7 @@ public final class ReplicaHost {
         openSalvagedRanges();
         listMembers().forEach(RangeMember::handleTick);
         durabilityTracker.handleTick();
+        getRowLoader().handleTick();
         snapshotSender.handleTick();
         driftReporters.values().forEach(DriftReporter::handleTick);
         publishAwaitedBytes();

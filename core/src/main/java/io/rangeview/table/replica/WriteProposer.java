@@ -212,7 +212,6 @@ public final class WriteProposer {
             if (write.mayTestExpiry()) {
                 replica.getRaftGroup().addExpiryBarrier(index, timeMicros);
             }
-            replica.getMember().getProposalPrefetcher().addProposal(command, replica.getSchema());
         }
     }
 

@@ -13,6 +13,7 @@ import io.rangeview.simulation.cluster.SendOrderChecker;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,6 +39,37 @@ class InlineApplyTest {
     @Test
     void leavesFollowersToTheWorkersWhileOnlyLeadersHaveABudget() {
         assertThat(countInlineEntries(Set.of(Urgency.HIGH), 10)).isBetween(ROW_COUNT / 2L, (long) ROW_COUNT);
+    }
+
+    @Test
+    void loadsTheRowsOfNewEntriesOnEachReplicaWhileReadsAreSlow() {
+        countInlineEntries(Set.of(Urgency.values()), 10);
+
+        // A write names its row and its partition's header.
+        assertThat(cluster.getMachines())
+                .extracting(machine -> machine.getDisk().getBaseStore().getRequestedKeyCount())
+                .containsOnly(2L * ROW_COUNT);
+    }
+
+    @Test
+    void appliesAnEntryOnceItsLoadHasEnded() {
+        List<Runnable> loadCallbacks = writeWithHeldLoads();
+        long appliedCount = cluster.sumCounter(Counter.APPLIED_ENTRIES);
+
+        loadCallbacks.forEach(Runnable::run);
+        cluster.runFor(Duration.ofMillis(50));
+
+        assertThat(cluster.sumCounter(Counter.APPLIED_ENTRIES)).isEqualTo(appliedCount + 3);
+    }
+
+    @Test
+    void appliesAnEntryWhoseLoadNeverEnds() {
+        assertThat(writeWithHeldLoads()).hasSize(3);
+        long appliedCount = cluster.sumCounter(Counter.APPLIED_ENTRIES);
+
+        cluster.runFor(Duration.ofMillis(500));
+
+        assertThat(cluster.sumCounter(Counter.APPLIED_ENTRIES)).isEqualTo(appliedCount + 3);
     }
 
     @Test
@@ -77,6 +109,18 @@ class InlineApplyTest {
         }
 
         assertThat(cluster.sumCounter(Counter.LOOP_BLOCKING_READS)).isZero();
+    }
+
+    /** Starts a write, and returns the callbacks of its loads once it is committed. */
+    private List<Runnable> writeWithHeldLoads() {
+        cluster.writeRows(cluster.getMachine(0), 1, 0, 10);
+        cluster.runFor(Duration.ofSeconds(1));
+        List<Runnable> loadCallbacks = new ArrayList<>();
+        cluster.getMachines()
+                .forEach(machine -> machine.getDisk().getBaseStore().setLoadCallbackExecutor(loadCallbacks::add));
+        var _ = cluster.startWrite(cluster.getMachine(0), 0, List.of(ShipmentCluster.createUpsert(0, 1, 10)));
+        cluster.runFor(Duration.ofMillis(100));
+        return loadCallbacks;
     }
 
     private long countInlineEntries(Set<Urgency> urgencies, int manifestBytes) {
