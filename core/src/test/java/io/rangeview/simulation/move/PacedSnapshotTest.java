@@ -59,7 +59,7 @@ final class PacedSnapshotTest {
     @ExpectedFailure(message = "[bytes of later snapshots]")
     void catchesUpIfItsDiskIsSlowerThanTheWrites() {
         // Whether one latency needs a further snapshot depends on the schedule.
-        for (int latencyMillis : new int[] {50, 60, 70}) {
+        for (int latencyMillis : new int[] {55, 65, 75, 50, 60, 70}) {
             new PacedSnapshotTest().assertCatchesUpDuringLargeWrites(Duration.ofMillis(latencyMillis));
         }
     }
