@@ -1,6 +1,7 @@
 package io.rangeview.cluster;
 
 import io.rangeview.codec.FeatureVersions;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import java.util.List;
@@ -50,6 +51,12 @@ public record FeatureState(int activeVersion, int targetVersion, List<Long> mark
         if (activeVersion < FeatureVersions.DATA_PATH
                 && schema.getViews().stream().anyMatch(Table::isAggregateView)) {
             return describeMissingVersion("views with GROUP BY", FeatureVersions.DATA_PATH);
+        }
+        if (activeVersion < FeatureVersions.DATA_PATH
+                && schema.getViews().stream()
+                        .flatMap(view -> view.clusteringKey().stream())
+                        .anyMatch(Column::isNullableKey)) {
+            return describeMissingVersion("a view's clustering columns without a filter", FeatureVersions.DATA_PATH);
         }
         return null;
     }

@@ -8,6 +8,8 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ViewBuckets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of the rows of a base table or view, in key order.
@@ -31,6 +33,7 @@ import java.util.List;
  * @param snapshotIds the {@link ReadResult#snapshotIds} of the read that this one continues, or empty for new snapshots
  * @param subranges unless empty, a forward read skips the keys outside these. They are ascending and disjoint, and in a view they have one token.
  *     See {@link #listsSnapshotKeys} for their meaning in a reversed read
+ * @param placement null unless this is a part of a paged read of a view with nullable clustering columns
  */
 public record ReadRequest(
         int tableId,
@@ -50,9 +53,12 @@ public record ReadRequest(
         long uncertaintySeconds,
         SnapshotRetention retention,
         List<SnapshotId> snapshotIds,
-        List<KeyRange> subranges)
+        List<KeyRange> subranges,
+        @Nullable KeyPlacement placement)
         implements Encodable {
     private static final SnapshotRetention[] RETENTIONS = SnapshotRetention.values();
+    private static final int REVERSED_FLAG = 1;
+    private static final int PLACEMENT_FLAG = 2;
 
     /** Creates a request whose result is not merged with others, and has no static-only rows. */
     public ReadRequest(
@@ -80,7 +86,8 @@ public record ReadRequest(
                 0,
                 SnapshotRetention.NEVER,
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     /**
@@ -204,19 +211,29 @@ public record ReadRequest(
                 newUncertaintySeconds,
                 retention,
                 snapshotIds,
-                subranges);
+                subranges,
+                placement);
     }
 
     public ReadRequest withSnapshots(SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds) {
-        return copyRequest(newRetention, newSnapshotIds, subranges);
+        return copyRequest(newRetention, newSnapshotIds, subranges, placement);
     }
 
     public ReadRequest withSubranges(List<KeyRange> newSubranges) {
-        return copyRequest(retention, snapshotIds, newSubranges);
+        return copyRequest(retention, snapshotIds, newSubranges, placement);
+    }
+
+    public ReadRequest withPlacement(@Nullable KeyPlacement newPlacement) {
+        return Objects.equals(newPlacement, placement)
+                ? this
+                : copyRequest(retention, snapshotIds, subranges, newPlacement);
     }
 
     private ReadRequest copyRequest(
-            SnapshotRetention newRetention, List<SnapshotId> newSnapshotIds, List<KeyRange> newSubranges) {
+            SnapshotRetention newRetention,
+            List<SnapshotId> newSnapshotIds,
+            List<KeyRange> newSubranges,
+            @Nullable KeyPlacement newPlacement) {
         return new ReadRequest(
                 tableId,
                 schemaVersion,
@@ -234,7 +251,8 @@ public record ReadRequest(
                 uncertaintySeconds,
                 newRetention,
                 newSnapshotIds,
-                newSubranges);
+                newSubranges,
+                newPlacement);
     }
 
     /** Returns whether the snapshots from which {@code result} was read must be retained. */
@@ -256,7 +274,8 @@ public record ReadRequest(
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(tableId).writeVarLong(schemaVersion);
         keys.writeTo(writer);
-        writer.writeBoolean(isReversed).writeList(selectors, Selector::writeTo);
+        writer.writeByte((isReversed ? REVERSED_FLAG : 0) | (placement == null ? 0 : PLACEMENT_FLAG));
+        writer.writeList(selectors, Selector::writeTo);
         writer.writeVarLong(rowLimit)
                 .writeVarLong(maxResultBytes)
                 .writeBoolean(isSerial)
@@ -264,14 +283,21 @@ public record ReadRequest(
         writer.writeBoolean(includesStaticOnlyRows).writeVarLong(nowSeconds).writeVarLong(suspectedPauseMicros);
         writer.writeVarLong(uncertaintySeconds).writeEnum(retention).writeList(snapshotIds, SnapshotId::writeTo);
         writer.writeList(subranges, KeyRange::writeTo);
+        if (placement != null) {
+            placement.writeTo(writer);
+        }
     }
 
     public static ReadRequest readFrom(ByteReader reader) {
+        int tableId = reader.readVarInt();
+        long schemaVersion = reader.readVarLong();
+        KeyRange keys = KeyRange.readFrom(reader);
+        int flags = reader.readByte();
         return new ReadRequest(
-                reader.readVarInt(),
-                reader.readVarLong(),
-                KeyRange.readFrom(reader),
-                reader.readBoolean(),
+                tableId,
+                schemaVersion,
+                keys,
+                (flags & REVERSED_FLAG) != 0,
                 reader.readList(Selector::readFrom),
                 reader.readVarInt(),
                 reader.readVarInt(),
@@ -284,7 +310,8 @@ public record ReadRequest(
                 reader.readVarLong(),
                 reader.readEnum(RETENTIONS),
                 reader.readList(SnapshotId::readFrom),
-                reader.readList(KeyRange::readFrom));
+                reader.readList(KeyRange::readFrom),
+                (flags & PLACEMENT_FLAG) == 0 ? null : KeyPlacement.readFrom(reader));
     }
 
     private ReadRequest copyRequest(int newMaxResultBytes, boolean isNewSerial) {
@@ -305,7 +332,8 @@ public record ReadRequest(
                 uncertaintySeconds,
                 retention,
                 snapshotIds,
-                subranges);
+                subranges,
+                placement);
     }
 
     private ReadRequest copyRequest(
@@ -327,6 +355,7 @@ public record ReadRequest(
                 uncertaintySeconds,
                 retention,
                 snapshotIds,
-                subranges);
+                subranges,
+                placement);
     }
 }

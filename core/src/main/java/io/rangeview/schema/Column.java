@@ -43,13 +43,31 @@ public record Column(
         return !refusesZeroLength() || !ZeroLengthValues.containsZeroLength(type, value);
     }
 
-    /** Writes {@code value} as this clustering column's part of a row key. */
+    /** Returns whether this is a clustering column of a view that also has the base rows in which it is null. */
+    public boolean isNullableKey() {
+        return keyEncoding == KeyEncoding.NULLABLE;
+    }
+
+    /** Writes {@code value}, which may be {@link RowKeys#getNullValue}, as this clustering column's part of a row key. */
     public void writeComparable(byte[] value, ByteWriter writer) {
         int offset = writer.getLength();
-        type.writeComparable(value, keyEncoding, writer);
+        if (!isNullableKey()) {
+            type.writeComparable(value, keyEncoding, writer);
+        } else if (RowKeys.isNullValue(value)) {
+            writer.writeByte(0);
+        } else {
+            type.writeComparable(value, KeyEncoding.V2, writer.writeByte(1));
+        }
         if (isDescending) {
             ComparableEncoding.invertFrom(offset, writer);
         }
+    }
+
+    /** Compares in ascending order, in which {@link RowKeys#getNullValue} is the lowest value. */
+    public int compareValues(byte[] left, byte[] right) {
+        return RowKeys.isNullValue(left) || RowKeys.isNullValue(right)
+                ? Boolean.compare(RowKeys.isNullValue(right), RowKeys.isNullValue(left))
+                : type.compare(left, right);
     }
 
     public Column withId(int newId) {
@@ -58,6 +76,10 @@ public record Column(
 
     public Column withName(String newName) {
         return new Column(id, newName, type, kind, isDescending, keyEncoding);
+    }
+
+    public Column withKeyEncoding(KeyEncoding newEncoding) {
+        return new Column(id, name, type, kind, isDescending, newEncoding);
     }
 
     public Column withType(CqlType newType) {

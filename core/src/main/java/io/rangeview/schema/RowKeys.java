@@ -26,8 +26,19 @@ public final class RowKeys {
     private static final int HEADER_TAG = 0;
     private static final int ROW_TAG = 1;
     private static final int ESTIMATED_VALUE_OVERHEAD_BYTES = 2;
+    private static final byte[] NULL_VALUE = {};
 
     private RowKeys() {}
+
+    /** Returns the array that stands for null among the values of {@linkplain Column#isNullableKey nullable} clustering columns. */
+    public static byte[] getNullValue() {
+        return NULL_VALUE;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The zero-length value has the same content.
+    public static boolean isNullValue(byte[] value) {
+        return value == NULL_VALUE;
+    }
 
     public static byte[] encodePartitionPrefix(Table table, List<byte[]> partitionKey) {
         return startKey(table, partitionKey, 0).finishArray();

@@ -48,6 +48,10 @@ class RollingUpgradeTest {
                 assertThatThrownBy(() -> session.execute(CREATE_COUNTER_TABLE))
                         .isInstanceOf(InvalidQueryException.class)
                         .hasMessageContainingAll("counters need feature version 6", "upgrade --finalize");
+                assertThatThrownBy(() -> session.execute(
+                                "CREATE MATERIALIZED VIEW k.by_v AS SELECT * FROM k.t PRIMARY KEY (id, v)"))
+                        .isInstanceOf(InvalidQueryException.class)
+                        .hasMessageContainingAll("without a filter need feature version 8", "upgrade --finalize");
             }
 
             restartNode(cluster, 2, PREVIOUS);

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A view of a {@link RandomTable}. It may have several non-key columns in its key and a filter, which Cassandra refuses.
+ * A view of a {@link RandomTable}. It may have several non-key columns in its key, nullable clustering columns and a filter, which Cassandra refuses.
  *
- * @param columnNames the selected columns, the view's key first
+ * @param columnNames the selected columns, those that must not be null first
  * @param keyColumnCount the number of {@code columnNames} that must not be null
  * @param filter a restriction of the base table, or the empty string
  */
@@ -27,14 +27,18 @@ public record RandomView(
         List<RandomColumn> unorderedKey = choices.pickSubset(candidates, 45);
         unorderedKey.addAll(table.listKeyColumns());
         List<RandomColumn> key = choices.shuffleElements(unorderedKey);
-        Set<RandomColumn> columns = new LinkedHashSet<>(key);
+        int partitionKeySize = choices.pickNumber(1, Math.min(2, key.size()));
+        List<RandomColumn> clustering = key.subList(partitionKeySize, key.size());
+        List<RandomColumn> requiredKey = new ArrayList<>(key);
+        requiredKey.removeAll(choices.pickSubset(clustering, 50));
+        Set<RandomColumn> columns = new LinkedHashSet<>(requiredKey);
+        columns.addAll(key);
         columns.addAll(choices.pickSubset(cells, 65));
 
         String filter = String.join(" AND ", generateFilters(table, cells, key, choices));
-        String restrictions =
-                key.stream().map(column -> column.name() + " IS NOT NULL").collect(Collectors.joining(" AND "));
-        int partitionKeySize = choices.pickNumber(1, Math.min(2, key.size()));
-        List<RandomColumn> clustering = key.subList(partitionKeySize, key.size());
+        String restrictions = requiredKey.stream()
+                .map(column -> column.name() + " IS NOT NULL")
+                .collect(Collectors.joining(" AND "));
         String definition = "CREATE MATERIALIZED VIEW " + name + " AS SELECT "
                 + RandomColumn.joinNames(List.copyOf(columns))
                 + " FROM " + table.getName() + " WHERE " + restrictions + (filter.isEmpty() ? "" : " AND " + filter)
@@ -47,7 +51,7 @@ public record RandomView(
                 table.getName(),
                 definition,
                 columns.stream().map(RandomColumn::name).toList(),
-                key.size(),
+                requiredKey.size(),
                 filter);
     }
 

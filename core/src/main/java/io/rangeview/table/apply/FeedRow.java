@@ -5,8 +5,10 @@ import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,14 @@ public final class FeedRow {
 
     public boolean isDelete() {
         return isDelete;
+    }
+
+    /** As {@link KeyVersions#hasOtherVersions}, for a row that is no delete. */
+    public boolean hasOtherVersions() {
+        return KeyVersions.hasOtherVersions(
+                mutation == null
+                        ? new ByteReader(record.getArray(), record.getOffset(), record.getLength())
+                        : new ByteReader(Objects.requireNonNull(mutation.record())));
     }
 
     /** See {@link RowMutation#baseKeyHash}. */

@@ -38,8 +38,10 @@ final class RemovedKeyLimiter {
         }
         valuesByColumnId = new TreeMap<>(valuesByColumnId);
         for (Column column : view.getView().getPrimaryKey()) {
-            valuesByColumnId.computeIfAbsent(
-                    column.id(), columnId -> loader.loadValue(requireNonNull(Cell.find(oldRow.cells(), columnId))));
+            Cell cell = Cell.find(oldRow.cells(), column.id());
+            if (cell != null && !cell.isTombstone()) {
+                valuesByColumnId.computeIfAbsent(column.id(), _ -> loader.loadValue(cell));
+            }
         }
         return deletion.withDerivedKey();
     }

@@ -9,6 +9,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.RowEditor;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.IndexFunction;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.RowImage;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowScratch;
@@ -63,6 +64,9 @@ final class ViewChangeRecorder {
                 if (cells.mayHaveEditedColumn(index.getColumnId())) {
                     recordIndex(view.getView().id(), index);
                 }
+            } else if (hasExpiry
+                    && (view.mayMoveByExpiry(editor.getOldRow()) || view.mayMoveByExpiry(editor.buildRow()))) {
+                recordKeyVersions(view, partition);
             } else if (hasExpiry || view.mayDependOnColumns(cells.getEditedMask())) {
                 recordView(view, cells.getEditedMask(), partition);
             }
@@ -130,6 +134,45 @@ final class ViewChangeRecorder {
             change = keyLimiter.limitKey(view, change);
         }
         changes.add(change);
+    }
+
+    /** If the key of any time changes, all old rows are deleted before the new ones are inserted, so that a subscriber sees a move. */
+    private void recordKeyVersions(ViewFunction view, PartitionEditor partition) {
+        List<ViewRow> oldRows = view.deriveRows(editor.getKey(), editor.getOldRow(), editor);
+        List<ViewRow> newRows = view.deriveRows(editor.getKey(), editor.buildRow(), editor);
+        if (!KeyVersions.haveEqualKeys(oldRows, newRows)) {
+            newRows.forEach(row -> partition.countInsertedViewKey(row.key()));
+            oldRows.forEach(row -> recordVersionChange(view, SegmentChange.Kind.DELETE, row, row));
+            newRows.forEach(row -> recordVersionChange(view, SegmentChange.Kind.INSERT, row, row));
+            return;
+        }
+        for (int index = 0; index < newRows.size(); index++) {
+            if (!Arrays.equals(oldRows.get(index).record(), newRows.get(index).record())) {
+                recordVersionChange(view, SegmentChange.Kind.UPDATE, oldRows.get(index), newRows.get(index));
+            }
+        }
+    }
+
+    /** An insert ignores {@code oldRow}, and a delete {@code newRow}. A removed key is always logged, because the old values do not determine it. */
+    private void recordVersionChange(ViewFunction view, SegmentChange.Kind kind, ViewRow oldRow, ViewRow newRow) {
+        boolean hasOldRow = kind != SegmentChange.Kind.INSERT;
+        boolean hasNewRow = kind != SegmentChange.Kind.DELETE;
+        int viewId = view.getView().id();
+        int viewRange = newRow.getViewRange(layout);
+        deltas.addDelta(
+                entryIndex,
+                viewId,
+                viewRange,
+                () -> RowMutation.createUpdate(
+                                newRow.key(),
+                                hasNewRow ? newRow.record() : null,
+                                hasOldRow ? ViewRow.listLargeCells(oldRow.record()) : List.of(),
+                                hasNewRow ? ViewRow.listLargeCells(newRow.record()) : List.of(),
+                                editor)
+                        .withBaseKeyHash(
+                                hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey())));
+        long digestDelta = (hasNewRow ? newRow.computeHash() : 0) - (hasOldRow ? oldRow.computeHash() : 0);
+        changes.add(new SegmentChange(viewId, viewRange, digestDelta, kind, hasNewRow ? null : oldRow.key()));
     }
 
     private RowMutation createLargeMutation(byte[] key, boolean hasOldRow, boolean hasNewRow) {

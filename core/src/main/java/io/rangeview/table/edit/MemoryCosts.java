@@ -151,7 +151,9 @@ public final class MemoryCosts {
             }
             for (ViewFunction view : views) {
                 // The key encoding doubles zero bytes.
-                byteCount += view.isKeyColumn(cell.columnId()) ? 2 * LOGGED_COPY_COUNT * cell.getValueLength() : 0;
+                byteCount += view.isKeyColumn(cell.columnId())
+                        ? 2 * LOGGED_COPY_COUNT * cell.getValueLength() * view.getMaxRowCount(row.getOldRow())
+                        : 0;
             }
         }
         return byteCount;

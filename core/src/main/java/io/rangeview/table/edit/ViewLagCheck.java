@@ -10,6 +10,9 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewRow;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether a write would change a lagging view range, before any of its changes is recorded (invariant I11). */
@@ -46,10 +49,11 @@ public final class ViewLagCheck {
                             (_, entry, _) -> changedRanges.set(entry.getViewRange(layout)));
             return changedRanges.intersects(viewRanges);
         }
-        ViewRow oldRow = view.deriveRow(editor.getKey(), editor.getOldRow(), editor);
-        ViewRow newRow = view.deriveRow(editor.getKey(), editor.buildRow(), editor);
-        return !areEqual(oldRow, newRow)
-                && (isInRanges(oldRow, viewRanges, layout) || isInRanges(newRow, viewRanges, layout));
+        List<ViewRow> oldRows = view.deriveRows(editor.getKey(), editor.getOldRow(), editor);
+        List<ViewRow> newRows = view.deriveRows(editor.getKey(), editor.buildRow(), editor);
+        return !areEqual(oldRows, newRows)
+                && Stream.concat(oldRows.stream(), newRows.stream())
+                        .anyMatch(row -> viewRanges.get(row.getViewRange(layout)));
     }
 
     private static boolean changesRanges(
@@ -64,14 +68,14 @@ public final class ViewLagCheck {
                 .anyMatch(viewKey -> viewRanges.get(layout.getRange(RowKeys.getToken(viewKey))));
     }
 
-    private static boolean areEqual(@Nullable ViewRow first, @Nullable ViewRow second) {
-        return first != null
-                && second != null
-                && Arrays.equals(first.key(), second.key())
-                && Arrays.equals(first.record(), second.record());
-    }
-
-    private static boolean isInRanges(@Nullable ViewRow row, BitSet viewRanges, RangeLayout layout) {
-        return row != null && viewRanges.get(layout.getRange(RowKeys.getToken(row.key())));
+    private static boolean areEqual(List<ViewRow> first, List<ViewRow> second) {
+        return first.size() == second.size()
+                && IntStream.range(0, first.size())
+                        .allMatch(index -> Arrays.equals(
+                                        first.get(index).key(),
+                                        second.get(index).key())
+                                && Arrays.equals(
+                                        first.get(index).record(),
+                                        second.get(index).record()));
     }
 }

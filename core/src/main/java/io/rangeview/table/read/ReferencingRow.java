@@ -13,6 +13,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.OmittedRow;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
@@ -73,14 +74,16 @@ public final class ReferencingRow {
             StoreReader baseSnapshot, ViewFunction view, byte[] baseKey, ReadRequest request) {
         ValueLoader loader = ValueLoader.forStoredRow(baseSnapshot, baseKey);
         BaseRow baseRow = BaseRow.decodeLiveCells(baseSnapshot.get(Family.ROWS, baseKey));
-        ViewRow viewRow = view.deriveRow(baseKey, baseRow, loader);
         List<ProjectedRow> rows = new ArrayList<>(1);
-        if (viewRow != null && request.keys().contains(viewRow.key())) {
-            if (view.hasOversizedKey(baseRow)) {
-                OmittedRow.refuseIfVisible(viewRow.record(), request.nowSeconds());
+        for (ViewRow viewRow : view.deriveRows(baseKey, baseRow, loader)) {
+            if (!request.keys().contains(viewRow.key())) {
+                continue;
             }
-            VisibleRow row =
-                    new VisibleRow(viewRow.record(), cell -> loader.loadValue(cell.toBaseCell()), request.nowSeconds());
+            long readSeconds = KeyVersions.computeReadSeconds(viewRow.record(), request);
+            if (OmittedRow.isOmitted(new ByteReader(viewRow.record()).readVarInt())) {
+                OmittedRow.refuseIfVisible(viewRow.record(), readSeconds);
+            }
+            VisibleRow row = new VisibleRow(viewRow.record(), cell -> loader.loadValue(cell.toBaseCell()), readSeconds);
             if (row.isLive()) {
                 rows.add(ProjectedRow.projectRow(viewRow.key(), row, request));
             }

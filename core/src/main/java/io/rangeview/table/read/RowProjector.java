@@ -12,6 +12,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.CellSection;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.LargeCellKeys;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.OmittedRow;
@@ -32,6 +33,7 @@ public final class RowProjector {
 
     private final StoreReader store;
     private final ReadRequest request;
+    private final long placementSeconds;
     private final ReadMeter meter;
     private final int[] columnIds;
     private final CellLocator cells;
@@ -46,7 +48,10 @@ public final class RowProjector {
     RowProjector(StoreReader store, ReadRequest request, ReadMeter meter) {
         this.meter = meter;
         this.store = store;
-        this.request = request;
+        this.placementSeconds =
+                request.placement() == null ? 0 : request.placement().seconds();
+        // The coordinator of the first page may have had a later time.
+        this.request = placementSeconds > request.nowSeconds() ? request.withNowSeconds(placementSeconds) : request;
         this.columnIds = new int[request.selectors().size()];
         int columnIdLimit = 0;
         boolean areOwnValues = true;
@@ -72,7 +77,8 @@ public final class RowProjector {
         if (CellSection.isStatic(header)) {
             if (OmittedRow.isOmitted(header)) {
                 checkExpiryIsProven(iterator.getValue());
-                OmittedRow.refuseIfVisible(iterator.getValue(), request.nowSeconds());
+                OmittedRow.refuseIfVisible(
+                        iterator.getValue(), KeyVersions.computeReadSeconds(iterator.getValue(), request));
                 return false;
             }
             return request.includesStaticOnlyRows()
@@ -88,6 +94,11 @@ public final class RowProjector {
                             header,
                             new ByteReader(reader.getArray(), expiryOffset, reader.getPosition() - expiryOffset))
                     && appendDecodedRow(iterator.getKey(), iterator.getValue(), output);
+        }
+        if (placementSeconds != 0
+                && firstHiddenSeconds <= placementSeconds
+                && !KeyVersions.hasKeyAt(iterator.getValue(), placementSeconds)) {
+            return false;
         }
         if (columnIds.length > 0) {
             cells.locateCells(reader, CellSection.getCellCount(header));
@@ -253,6 +264,9 @@ public final class RowProjector {
 
     private VisibleRow decodeRow(byte[] key, byte @Nullable [] record) {
         return new VisibleRow(
-                record, ValueLoader.forStoredRow(store, key), request.nowSeconds(), request.uncertaintySeconds());
+                record,
+                ValueLoader.forStoredRow(store, key),
+                KeyVersions.computeReadSeconds(record, request),
+                request.uncertaintySeconds());
     }
 }

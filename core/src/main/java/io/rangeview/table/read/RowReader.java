@@ -8,6 +8,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.OmittedRowException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,10 @@ public final class RowReader {
                     if (returnsRecords) {
                         output.truncate(rowOffset);
                         ReferencingRow.appendRecord(
-                                iterator.getKey(), iterator.getValue(), request.nowSeconds(), output);
+                                iterator.getKey(),
+                                iterator.getValue(),
+                                KeyVersions.computeReadSeconds(iterator.getValue(), request),
+                                output);
                     } else if (projector.getReferencedBytes() != 0) {
                         return scanRows(snapshot, request, warnings, output, true, null, meter);
                     } else if (request.bucketCount() > 1) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * expiry of the row (varint), count (varint) of the expiring cells, and for each:
  *     column id, expiry, element count (varints); unless that is 0, layout (1 byte) and each element's expiry (varint)
  * only for a view row that is hidden until a value expires: the start of the row (varint)
+ * only for one of {@link KeyVersions}: that start or 0, then the start and the end of its key (varints)
  * </pre>
  */
 public final class RowExpiry implements Encodable {
@@ -29,7 +30,19 @@ public final class RowExpiry implements Encodable {
     private final long firstExpirySeconds;
     private final List<CellExpiry> cells;
 
-    private RowExpiry(long rowStartSeconds, long rowExpirySeconds, List<CellExpiry> cells) {
+    /** When the base row moves to this view row's key, and from it, because nullable clustering values expire. Each is 0 if it does not. */
+    private final long keyStartSeconds;
+
+    private final long keyEndSeconds;
+
+    private RowExpiry(
+            long rowStartSeconds,
+            long rowExpirySeconds,
+            List<CellExpiry> cells,
+            long keyStartSeconds,
+            long keyEndSeconds) {
+        this.keyStartSeconds = keyStartSeconds;
+        this.keyEndSeconds = keyEndSeconds;
         this.rowStartSeconds = rowStartSeconds;
         this.rowExpirySeconds = rowExpirySeconds;
         this.cells = cells;
@@ -62,7 +75,7 @@ public final class RowExpiry implements Encodable {
             isPermanent |= cells.getLast().expiresAtSeconds() == 0;
             lastSeconds = Math.max(lastSeconds, cells.getLast().expiresAtSeconds());
         }
-        return create(0, isPermanent ? 0 : lastSeconds, cells);
+        return create(0, isPermanent ? 0 : lastSeconds, cells, 0, 0);
     }
 
     /**
@@ -86,7 +99,23 @@ public final class RowExpiry implements Encodable {
                 selectedCells.add(cell);
             }
         }
-        return create(startSeconds, viewRowSeconds, selectedCells);
+        return create(startSeconds, viewRowSeconds, selectedCells, keyStartSeconds, keyEndSeconds);
+    }
+
+    RowExpiry withKeyInterval(long startSeconds, long endSeconds) {
+        return new RowExpiry(rowStartSeconds, rowExpirySeconds, cells, startSeconds, endSeconds);
+    }
+
+    long getKeyStartSeconds() {
+        return keyStartSeconds;
+    }
+
+    long getKeyEndSeconds() {
+        return keyEndSeconds;
+    }
+
+    boolean hasKeyInterval() {
+        return keyStartSeconds != 0 || keyEndSeconds != 0;
     }
 
     long getRowStartSeconds() {
@@ -104,11 +133,17 @@ public final class RowExpiry implements Encodable {
 
     /** Returns the time before which nothing is hidden, so that a read need not decode this object. */
     long getFirstHiddenSeconds() {
-        return rowStartSeconds == 0 ? getFirstExpirySeconds() : 0;
+        return rowStartSeconds == 0 && keyStartSeconds == 0 ? getFirstExpirySeconds() : 0;
     }
 
     boolean isRowVisible(long nowSeconds) {
-        return (rowStartSeconds == 0 || rowStartSeconds <= nowSeconds) && !isDue(rowExpirySeconds, nowSeconds);
+        return (rowStartSeconds == 0 || rowStartSeconds <= nowSeconds)
+                && !isDue(rowExpirySeconds, nowSeconds)
+                && hasKeyAt(nowSeconds);
+    }
+
+    boolean hasKeyAt(long seconds) {
+        return (keyStartSeconds == 0 || keyStartSeconds <= seconds) && !isDue(keyEndSeconds, seconds);
     }
 
     /**
@@ -124,6 +159,8 @@ public final class RowExpiry implements Encodable {
         };
         checker.accept(rowExpirySeconds);
         checker.accept(rowStartSeconds);
+        checker.accept(keyStartSeconds);
+        checker.accept(keyEndSeconds);
         if (!isRowVisible(nowSeconds)) {
             return;
         }
@@ -136,7 +173,7 @@ public final class RowExpiry implements Encodable {
     }
 
     boolean isRowEverVisible() {
-        return isRowVisible(rowStartSeconds);
+        return isRowVisible(Math.max(rowStartSeconds, keyStartSeconds));
     }
 
     @Nullable
@@ -155,8 +192,11 @@ public final class RowExpiry implements Encodable {
         for (int index = 0; index < cells.size(); index++) {
             cells.get(index).writeTo(writer);
         }
-        if (rowStartSeconds != 0) {
+        if (rowStartSeconds != 0 || hasKeyInterval()) {
             writer.writeVarLong(rowStartSeconds);
+        }
+        if (hasKeyInterval()) {
+            writer.writeVarLong(keyStartSeconds).writeVarLong(keyEndSeconds);
         }
     }
 
@@ -168,7 +208,10 @@ public final class RowExpiry implements Encodable {
         for (int index = 0; index < cellCount; index++) {
             cells.add(CellExpiry.readFrom(reader));
         }
-        return new RowExpiry(reader.hasRemaining() ? reader.readVarLong() : 0, rowExpirySeconds, cells);
+        long rowStartSeconds = reader.hasRemaining() ? reader.readVarLong() : 0;
+        return reader.hasRemaining()
+                ? new RowExpiry(rowStartSeconds, rowExpirySeconds, cells, reader.readVarLong(), reader.readVarLong())
+                : new RowExpiry(rowStartSeconds, rowExpirySeconds, cells, 0, 0);
     }
 
     static boolean isDue(long expirySeconds, long nowSeconds) {
@@ -185,9 +228,14 @@ public final class RowExpiry implements Encodable {
         return firstSeconds == 0 || secondSeconds == 0 ? 0 : Math.max(firstSeconds, secondSeconds);
     }
 
-    private static @Nullable RowExpiry create(long rowStartSeconds, long rowExpirySeconds, List<CellExpiry> cells) {
+    private static @Nullable RowExpiry create(
+            long rowStartSeconds,
+            long rowExpirySeconds,
+            List<CellExpiry> cells,
+            long keyStartSeconds,
+            long keyEndSeconds) {
         return rowStartSeconds == 0 && rowExpirySeconds == 0 && cells.isEmpty()
                 ? null
-                : new RowExpiry(rowStartSeconds, rowExpirySeconds, cells);
+                : new RowExpiry(rowStartSeconds, rowExpirySeconds, cells, keyStartSeconds, keyEndSeconds);
     }
 }

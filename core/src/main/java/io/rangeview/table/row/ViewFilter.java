@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class ViewFilter {
     private final List<Integer> baseClusteringIds;
 
-    /** The key columns, and the columns of all filters but {@code IS NULL}. None of them may be null. */
+    /** The key columns that are not nullable, and the columns of all filters but {@code IS NULL}. None of them may be null. */
     private final BitSet requiredColumnIds = new BitSet();
 
     /** The columns of {@code IS NULL}. */
     private final BitSet nullColumnIds = new BitSet();
+
+    private final BitSet nullableKeyIds = new BitSet();
 
     /** The filters of required columns that a complete key does not imply. */
     private final List<ColumnFilter> valueFilters = new ArrayList<>();
@@ -45,7 +47,8 @@ final class ViewFilter {
                 valueFilters.add(filter);
             }
         }
-        requiredColumnIds.or(keyColumnIds);
+        view.getPrimaryKey()
+                .forEach(column -> (column.isNullableKey() ? nullableKeyIds : requiredColumnIds).set(column.id()));
         elementFilters = valueFilters.stream()
                 .filter(filter -> view.hasCurrentFormat() && filter.testsExpirableElement())
                 .toList();
@@ -53,16 +56,18 @@ final class ViewFilter {
 
     /** Returns the {@linkplain ColumnSet folded mask} of the key and filter columns. */
     long computeColumnMask() {
-        return new ColumnSet(requiredColumnIds).getFoldedMask() | new ColumnSet(nullColumnIds).getFoldedMask();
+        return new ColumnSet(requiredColumnIds).getFoldedMask()
+                | new ColumnSet(nullColumnIds).getFoldedMask()
+                | new ColumnSet(nullableKeyIds).getFoldedMask();
     }
 
-    /** Returns whether each row that has every key column of the view matches. */
+    /** Returns whether each row that has every required key column of the view matches. */
     boolean isImpliedByKey() {
         return valueFilters.isEmpty() && nullColumnIds.isEmpty();
     }
 
     boolean dependsOnColumn(int columnId) {
-        return requiredColumnIds.get(columnId) || nullColumnIds.get(columnId);
+        return requiredColumnIds.get(columnId) || nullColumnIds.get(columnId) || nullableKeyIds.get(columnId);
     }
 
     /** Returns whether {@link #matchesRow} can differ between rows that have the same values and other TTLs. */
@@ -70,7 +75,7 @@ final class ViewFilter {
         return !nullColumnIds.isEmpty();
     }
 
-    /** Returns whether {@code row}, which has every key column of the view, satisfies the clause at any time. */
+    /** Returns whether {@code row}, which has every required key column of the view, satisfies the clause at any time. */
     boolean matchesRow(BaseRow row, ValueLoader loader) {
         for (int index = 0; index < valueFilters.size(); index++) {
             ColumnFilter filter = valueFilters.get(index);

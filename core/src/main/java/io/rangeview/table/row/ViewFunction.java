@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one function from a fully merged base row to its view row (invariant I4). Apply, catch-up, rebuild and scrub all
- * call it. Immutable. An index has any number of rows, which {@link #deriveRows} and {@link #getIndex} give.
+ * call it. Immutable. An index has any number of rows, which {@link #deriveRows} and {@link #getIndex} give. So has a view whose {@link KeyVersions} differ.
  *
  * <p>Two base rows never share a view key. Base partitions differ by their keys' bytes, and clustering values by CQL
  * order. So if a base partition key column that has equivalent values is a clustering column of the view, each view key
@@ -42,6 +42,7 @@ public final class ViewFunction {
     private final BitSet keyColumnIds = new BitSet();
     private final BitSet baseKeyColumnIds = new BitSet();
     private final ViewFilter filter;
+    private final KeyVersions keyVersions;
     private final boolean hasFilter;
     private final boolean hasNullFilter;
 
@@ -66,6 +67,7 @@ public final class ViewFunction {
         view.getPrimaryKey().forEach(column -> keyColumnIds.set(column.id()));
         baseTable.getPrimaryKey().forEach(column -> baseKeyColumnIds.set(column.id()));
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
+        this.keyVersions = new KeyVersions(view);
         this.hasFilter = !filter.isImpliedByKey();
         this.hasNullFilter = filter.dependsOnExpiry();
         this.keyMask = filter.computeColumnMask();
@@ -159,11 +161,26 @@ public final class ViewFunction {
                             view.id(), baseKey, row.cells().getFirst()))
                     : List.of();
         }
+        if (mayMoveByExpiry(row)) {
+            return keyVersions.listVersions(row, filter, loader).stream()
+                    .flatMap(version -> Stream.ofNullable(deriveRow(baseKey, version, loader)))
+                    .toList();
+        }
         ViewRow viewRow = deriveRow(baseKey, row, loader);
         return viewRow == null ? List.of() : List.of(viewRow);
     }
 
-    /** Returns the view row of the base row at {@code baseKey}, or null if it has none. */
+    /** Returns whether {@code row} needs {@link #deriveRows}, because an expiry may change its key. */
+    public boolean mayMoveByExpiry(BaseRow row) {
+        return keyVersions.mayMoveByExpiry(row);
+    }
+
+    /** Returns the most view rows that {@code row} can have, unless this is an index. */
+    public int getMaxRowCount(BaseRow row) {
+        return mayMoveByExpiry(row) ? keyVersions.getMaxVersionCount() : 1;
+    }
+
+    /** Returns the view row of the base row at {@code baseKey}, or null if it has none. It must not {@linkplain #mayMoveByExpiry move by an expiry}. */
     public @Nullable ViewRow deriveRow(byte[] baseKey, BaseRow row, ValueLoader loader) {
         ViewInput input = new ViewInput(baseKey, row, loader);
         byte[] key = deriveKey(input);
@@ -201,9 +218,10 @@ public final class ViewFunction {
         }
     }
 
-    /** Returns the key of the view row, which may be an {@link OmittedRow}, of a base row with these values of the key columns. */
+    /** Returns the key of the view row, which may be an {@link OmittedRow}, of a base row with these values of the key columns that are not null. */
     public byte[] deriveKey(byte[] baseKey, Map<Integer, byte[]> valuesByColumnId) {
         RowImage cells = RowImage.copyOf(keyColumnIds.stream()
+                .filter(valuesByColumnId::containsKey)
                 .mapToObj(columnId -> Cell.ofKey(columnId, requireNonNull(valuesByColumnId.get(columnId))))
                 .toList());
         boolean isOversized = valuesByColumnId.entrySet().stream()

@@ -28,7 +28,7 @@ final class ViewPlan {
     /** Null for all stored cells. */
     private final @Nullable ColumnSet selectedColumns;
 
-    private final ColumnSet keyColumns;
+    private final ColumnSet requiredKeyColumns;
 
     private final boolean referencesLargeCells;
 
@@ -40,7 +40,9 @@ final class ViewPlan {
         this.hasPlainPartitionKey = partitionKeyIds.length == 1 && !PartitionKeys.hasFields(view);
         this.referencesLargeCells = definition.referencesLargeCells();
         this.selectedColumns = definition.includesAllColumns() ? null : ColumnSet.ofColumns(view.getColumns());
-        this.keyColumns = ColumnSet.ofColumns(view.getPrimaryKey());
+        this.requiredKeyColumns = ColumnSet.ofColumns(view.getPrimaryKey().stream()
+                .filter(column -> !column.isNullableKey())
+                .toList());
     }
 
     boolean isSelectedColumn(int columnId) {
@@ -62,9 +64,9 @@ final class ViewPlan {
                 && selectedColumns.hasColumnsOf(other.selectedColumns);
     }
 
-    /** Returns whether no key column of the view is null in {@code cells}. */
+    /** Returns whether only nullable key columns of the view are null in {@code cells}. */
     boolean hasKeyCells(RowImage cells) {
-        return cells.hasLiveCells(keyColumns);
+        return cells.hasLiveCells(requiredKeyColumns);
     }
 
     /** Returns a writer with the view's {@linkplain RowKeys row key}. Requires {@link #hasKeyCells}. */
@@ -83,7 +85,7 @@ final class ViewPlan {
         }
         RowKeys.writeRowSuffix(view, List.of(), writer);
         for (Column column : clusteringColumns) {
-            writeClusteringValue(column, cells.loadValue(cells.findIndex(column.id()), loader), writer);
+            writeClusteringValue(column, loadKeyValue(column, cells, loader), writer);
         }
         return writer;
     }
@@ -124,8 +126,13 @@ final class ViewPlan {
     private static List<byte[]> loadValues(List<Column> columns, RowImage cells, ValueLoader loader) {
         List<byte[]> values = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
-            values.add(cells.loadValue(cells.findIndex(columns.get(index).id()), loader));
+            values.add(loadKeyValue(columns.get(index), cells, loader));
         }
         return values;
+    }
+
+    private static byte[] loadKeyValue(Column column, RowImage cells, ValueLoader loader) {
+        int index = cells.findLiveIndex(column.id());
+        return index < 0 ? RowKeys.getNullValue() : cells.loadValue(index, loader);
     }
 }

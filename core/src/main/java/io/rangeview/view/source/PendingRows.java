@@ -92,8 +92,8 @@ final class PendingRows {
         /** The {@link RowChange#rowHash} of the base record at the scanned index. */
         long rowHash;
 
-        /** Whether the row has entered or left a key after the initial high-water mark. */
-        private boolean hasChangedKey;
+        /** The first entry after the initial high-water mark in which the row has entered or left a key. One entry can remove several. */
+        private long keyChangeIndex = NO_INDEX;
 
         private Row(byte[] baseKey, long firstIndex) {
             this.baseKey = baseKey;
@@ -242,7 +242,7 @@ final class PendingRows {
             rowBytes += row.countBytes();
         }
         byte[] removedKey = findRemovedKey(rowChange, change, view);
-        if (removedKey != null && !row.hasChangedKey && addRemovedKey(row, removedKey, change, view)) {
+        if (removedKey != null && index <= row.keyChangeIndex && addRemovedKey(row, removedKey, change, view)) {
             row.removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
             removedKeyBytes += REMOVED_KEY_OVERHEAD_BYTES + removedKey.length;
         }
@@ -253,7 +253,9 @@ final class PendingRows {
             return;
         }
         boolean isUpdate = change.kind() == SegmentChange.Kind.UPDATE;
-        row.hasChangedKey |= !isUpdate && index > initialHighWaterMark;
+        if (!isUpdate && index > initialHighWaterMark) {
+            row.keyChangeIndex = Math.min(row.keyChangeIndex, index);
+        }
         row.largeColumns = isUpdate ? row.largeColumns.addColumns(rowChange.largeColumns()) : ColumnMask.ALL;
         row.isPresent = change.kind() != SegmentChange.Kind.DELETE;
     }

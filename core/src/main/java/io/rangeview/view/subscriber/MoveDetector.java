@@ -1,13 +1,14 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.table.apply.FeedRow;
+import io.rangeview.table.row.KeyVersions;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.paging.MoveHistory;
 import java.util.List;
 
 /** Finds the rows of a frame that move within their partition or may have returned to it, and adds them to the {@link MoveHistory}. */
 record MoveDetector(SubscriberEnvironment environment, MoveHistory history, RecentDeletes recentDeletes) {
-    /** A live frame has each move as the delete of the old key, directly followed by the row at its new key. */
+    /** A live frame has each move as the delete of the old key, directly followed by the row at its new key. A row with {@link KeyVersions} has all its deletes first. */
     void recordLiveRow(IncomingFeed feed, FeedRow row) {
         long baseKeyHash = row.getBaseKeyHash();
         if (!row.isDelete() && baseKeyHash == RowMutation.NO_HASH) {
@@ -27,7 +28,9 @@ record MoveDetector(SubscriberEnvironment environment, MoveHistory history, Rece
             return;
         }
         RecentDeletes.Delete delete = recentDeletes.takeDelete(key, baseKeyHash);
-        if (delete != null) {
+        if (delete != null && (delete.hasOtherKeys() || row.hasOtherVersions())) {
+            history.recordUnknownMove(key, nowMicros);
+        } else if (delete != null) {
             history.recordMove(delete.key(), key, nowMicros);
         }
         if (delete == null || mayBeOutdated(feed, delete)) {

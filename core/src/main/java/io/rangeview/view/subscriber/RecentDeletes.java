@@ -28,7 +28,8 @@ final class RecentDeletes {
         }
     }
 
-    record Delete(byte[] key, long baseKeyHash, long timeMicros) {
+    /** @param hasOtherKeys whether the row has also left other keys of the partition since it last entered one */
+    record Delete(byte[] key, long baseKeyHash, long timeMicros, boolean hasOtherKeys) {
         long countBytes() {
             return (long) DELETE_OVERHEAD_BYTES + key.length;
         }
@@ -40,9 +41,10 @@ final class RecentDeletes {
 
     /** The latest delete stays whatever its size, because the row that directly follows it may be the other half of a move. */
     void addDelete(byte[] key, long baseKeyHash, long nowMicros) {
-        Delete delete = new Delete(key, baseKeyHash, nowMicros);
+        RowId rowId = new RowId(key, baseKeyHash);
+        Delete delete = new Delete(key, baseKeyHash, nowMicros, deletesByRow.containsKey(rowId));
         byteCount += delete.countBytes();
-        Delete replacedDelete = deletesByRow.putLast(new RowId(key, baseKeyHash), delete);
+        Delete replacedDelete = deletesByRow.putLast(rowId, delete);
         if (replacedDelete != null) {
             recordEviction(replacedDelete);
         }

@@ -191,6 +191,12 @@ final class LedgerClients {
                         table,
                         lease,
                         new RowOperation.Upsert(List.of(), true, owner, addEntry(Ledger.ACTIVE - 1), 0),
+                        new RowOperation.Upsert(
+                                List.of(),
+                                false,
+                                List.of(assignInt(Ledger.HEAD, ttlSeconds)),
+                                List.of(),
+                                1 + lease % 3),
                         new RowOperation.Upsert(List.of(), false, List.of(), addEntry(Ledger.ACTIVE), ttlSeconds))
                 : createWrite(
                         schema, table, lease, new RowOperation.Upsert(List.of(), true, owner, List.of(), ttlSeconds));
@@ -232,6 +238,9 @@ final class LedgerClients {
         int lease = random.nextInt(Math.max(0, leases.getLeaseCount() - RECENT_LEASE_COUNT), leases.getLeaseCount());
         Table table = drawTableOrView(schema, findLeaseTable(schema, lease));
         sendRead(machine, schema, table, lease, (rows, stalenessNanos, startNanos, source) -> {
+            if (rows.size() > 1) {
+                throw new AssertionError(source + " returned lease " + lease + " more than once: " + rows);
+            }
             boolean isPresent =
                     (isPermit(lease) && !table.isView()) ? rows.stream().anyMatch(Ledger::isActive) : !rows.isEmpty();
             long clockErrorNanos =

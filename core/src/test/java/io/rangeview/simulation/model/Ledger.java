@@ -7,6 +7,7 @@ import io.rangeview.schema.CollectionType;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.KeyEncoding;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Keyspace;
 import io.rangeview.schema.Operator;
@@ -29,7 +30,8 @@ import java.util.concurrent.TimeUnit;
  *       sets {@code head} and {@code extra} to it. The column {@code extra} is added and dropped repeatedly.
  *   <li>{@code leases (id, owner)}: rows with a TTL, whose {@code owner} equals their {@code id}.
  *   <li>{@code permits (id, owner, head, entries)}: leases in permanent rows. Their view has the filter {@code
- *       entries CONTAINS ACTIVE}, and only that element of the set has the TTL.
+ *       entries CONTAINS ACTIVE}, and only that element of the set has the TTL. Its first clustering column is {@code head}, which
+ *       is nullable and expires earlier or later.
  * </ul>
  */
 public final class Ledger {
@@ -51,6 +53,7 @@ public final class Ledger {
     /** The element of a permit's {@code entries} that expires. */
     public static final int ACTIVE = 1;
 
+    private static final Column ID_COLUMN = new Column(ID, "id", ScalarType.INT, ColumnKind.CLUSTERING, false);
     private static final String EXTRA_NAME = "extra";
 
     private Ledger() {}
@@ -72,7 +75,12 @@ public final class Ledger {
         Column flags = new Column(ENTRIES, "entries", CollectionType.ofSet(ScalarType.INT), ColumnKind.REGULAR, false);
         Column head = new Column(HEAD, "head", ScalarType.INT, ColumnKind.REGULAR, false);
         Table permits = createTable(firstId + 4, "permits", List.of(flags, head, owner));
-        Table permitView = createView(firstId + 5, permits);
+        Table permitView = createView(
+                firstId + 5,
+                permits,
+                List.of(
+                        new Column(HEAD, "head", ScalarType.INT, ColumnKind.CLUSTERING, true, KeyEncoding.NULLABLE),
+                        ID_COLUMN));
         ColumnFilter filter =
                 new ColumnFilter(ENTRIES, flags.type(), Operator.CONTAINS, List.of(Values.encodeInt(ACTIVE)));
         tables.addAll(List.of(permits, permitView.withView(permitView.view().withFilters(List.of(filter), ""))));
@@ -179,14 +187,19 @@ public final class Ledger {
     }
 
     private static Table createView(int id, Table baseTable) {
+        return createView(id, baseTable, List.of(ID_COLUMN));
+    }
+
+    private static Table createView(int id, Table baseTable, List<Column> clusteringKey) {
         return new Table(
                 id,
                 KEYSPACE,
                 baseTable.name() + "_by_owner_" + id,
                 List.of(new Column(OWNER, "owner", ScalarType.INT, ColumnKind.PARTITION_KEY, false)),
-                List.of(new Column(ID, "id", ScalarType.INT, ColumnKind.CLUSTERING, false)),
+                clusteringKey,
                 baseTable.regularColumns().stream()
-                        .filter(column -> column.id() != OWNER)
+                        .filter(column -> column.id() != OWNER
+                                && clusteringKey.stream().noneMatch(key -> key.id() == column.id()))
                         .toList(),
                 Map.of(),
                 new ViewDefinition(

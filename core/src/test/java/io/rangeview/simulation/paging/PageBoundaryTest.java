@@ -11,6 +11,7 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.schema.KeyEncoding;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -38,6 +39,8 @@ final class PageBoundaryTest {
     private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
     private Machine coordinator = cluster.getMachine(0);
     private long maxStalenessMillis = Schema.DEFAULT_MAX_STALENESS_MILLIS;
+    private boolean isVersionNullable;
+    private Runnable firstPagePreparation = () -> {};
     private Table view;
     private ReadRequest request;
     private ReadResult firstPage;
@@ -74,6 +77,21 @@ final class PageBoundaryTest {
         cluster.runFor(Duration.ofSeconds(delaySeconds));
 
         assertThat(readSecondPage(SnapshotRetention.PAGE_START)).containsExactly(4, 5, 3, 7);
+    }
+
+    /** Null sorts before the first page's end. Row 5 gets there by the removal of its value, or by a write that lets it expire earlier. */
+    @ParameterizedTest(name = "TTL {0} s, then {1} s")
+    @CsvSource({"13, 0", "600, 300", "0, 300"})
+    void changeOfTheKeysOfANullableColumnIsACrossing(int ttlSeconds, int laterTtlSeconds) {
+        isVersionNullable = true;
+        firstPagePreparation = () -> writeVersion(5, ttlSeconds);
+        readFirstPage(1, false, SnapshotRetention.PAGE_END);
+        if (laterTtlSeconds > 0) {
+            writeVersion(5, laterTtlSeconds);
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertExpired(SnapshotRetention.PAGE_START);
     }
 
     @Test
@@ -332,10 +350,17 @@ final class PageBoundaryTest {
     private void readFirstPage(int bucketCount, boolean isReversed, SnapshotRetention endRetention) {
         view = Shipments.withBuckets(ReferenceViewTest.createVersionOrderedView(), bucketCount);
         view = view.withView(view.view().withMaxStalenessMillis(maxStalenessMillis));
+        if (isVersionNullable) {
+            view = view.withColumns(view.getColumns().stream()
+                    .map(column ->
+                            column.id() == Shipments.VERSION ? column.withKeyEncoding(KeyEncoding.NULLABLE) : column)
+                    .toList());
+        }
         cluster.createView(view);
         for (int id = 0; id < 2 * PAGE_SIZE; id++) {
             writeRow(id, 0, 10 * id);
         }
+        firstPagePreparation.run();
         cluster.runFor(Duration.ofSeconds(10));
         KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(view, List.of(Values.encodeInt(0)), List.of()));
         request = ModelRow.createRequest(view, 0, keys, isReversed, 100, true);
@@ -355,6 +380,13 @@ final class PageBoundaryTest {
 
     private void writeRow(int id, int driver, int version) {
         writeRow(id, driver, version, 0);
+    }
+
+    private void writeVersion(int id, int ttlSeconds) {
+        var version = new RowOperation.Assignment(Shipments.VERSION, Values.encodeInt(10 * id));
+        var update =
+                new RowOperation.Upsert(List.of(Values.encodeInt(0)), false, List.of(version), List.of(), ttlSeconds);
+        cluster.waitFor(cluster.startWrite(coordinator, id, List.of(update)));
     }
 
     private void writeStops(int id, int driver, int stopCount) {

@@ -9,6 +9,7 @@ import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.KeyEncoding;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
@@ -23,9 +24,11 @@ import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.BaseRow;
+import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.stream.FeedPosition;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -94,6 +97,57 @@ final class DerivedKeyCatchUpTest {
                     .isEqualTo(function.deriveRow(baseKey, oldRow, ValueLoader.forStoredRow(oldStore, baseKey))
                             .key());
         }
+    }
+
+    /** With a TTL, the row has two keys. Without a depot, the change log's values omit it. */
+    @ParameterizedTest(name = "depot {0}, TTL {1}")
+    @CsvSource({"north, 60, 2", "north, 0, 1", ", 0, 1"})
+    void deletesEachKeyOfANullableColumn(String depot, int ttlSeconds, int expectedKeyCount) {
+        List<Table> tables = new ArrayList<>(List.of(TABLE));
+        applySchema(2, tables);
+        List<byte[]> clustering = List.of(Values.encodeInt(0));
+        applyWrite(new RowOperation.Upsert(clustering, true, List.of()));
+        var assignment = new RowOperation.Assignment(DEPOT, depot == null ? null : Values.encodeText(depot));
+        applyWrite(new RowOperation.Upsert(clustering, false, List.of(assignment), List.of(), ttlSeconds));
+        while (tables.size() <= 4) {
+            tables.add(createNullableView(TABLE.id() + tables.size()));
+        }
+        applySchema(3, tables);
+        byte[] baseKey = RowKeys.encodeRowKey(TABLE, List.of(new byte[KEY_BYTES]), clustering);
+        BaseRow oldRow = BaseRow.decodeLiveCells(range.baseStore.get(Family.ROWS, baseKey));
+        FeedPosition position = FeedPosition.createExact(range.getAppliedIndex(), 0);
+
+        applyWrite(new RowOperation.DeleteRow(clustering));
+
+        ViewFunction function = new ViewFunction(TABLE, tables.getLast());
+        CatchUpReader reader = new CatchUpReader(
+                TestRange.KEYSPACE,
+                tables.getLast().id(),
+                BitSet.valueOf(new long[] {1}),
+                position,
+                1024,
+                32 << 20,
+                new ChangeLogCache());
+        CatchUpReader.Chunk chunk = (CatchUpReader.Chunk) reader.readChunk(range.baseStore, function, List.of());
+        assertThat(chunk.mutations().stream().map(mutation -> ByteBuffer.wrap(mutation.key())))
+                .hasSize(expectedKeyCount)
+                .containsExactlyElementsOf(function.deriveRows(baseKey, oldRow, Cell::payload).stream()
+                        .map(row -> ByteBuffer.wrap(row.key()))
+                        .toList());
+    }
+
+    private static Table createNullableView(int viewId) {
+        return new Table(
+                viewId,
+                "fleet",
+                "view" + viewId,
+                List.of(LABEL),
+                List.of(
+                        new Column(DEPOT, "depot", ScalarType.TEXT, ColumnKind.CLUSTERING, false, KeyEncoding.NULLABLE),
+                        STOP),
+                List.of(),
+                Map.of(),
+                new ViewDefinition(TABLE.id(), List.of(), "", true, 8000));
     }
 
     private void applySchema(long version, List<Table> tables) {

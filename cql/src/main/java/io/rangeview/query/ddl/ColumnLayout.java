@@ -9,12 +9,14 @@ import io.rangeview.query.parse.SchemaStatement.PrimaryKey;
 import io.rangeview.query.parse.TableName;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.KeyEncoding;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a new table or view, divided by its primary key. */
@@ -70,6 +72,14 @@ record ColumnLayout(List<Column> partitionKey, List<Column> clusteringKey, List<
                             + column.type().getCqlName()
                             + ": the columns outside the primary key must be all counters or none, from the table's creation on");
         }
+    }
+
+    /** Returns this layout with the clustering columns that satisfy {@code isNullable} {@linkplain Column#isNullableKey nullable}. */
+    ColumnLayout withNullableColumns(Predicate<Column> isNullable) {
+        List<Column> columns = clusteringKey.stream()
+                .map(column -> isNullable.test(column) ? column.withKeyEncoding(KeyEncoding.NULLABLE) : column)
+                .toList();
+        return new ColumnLayout(partitionKey, columns, otherColumns);
     }
 
     /** Creates a table without options. */

@@ -62,8 +62,8 @@ final class ViewChanges {
         columns.forEach(ViewChanges::checkNotStatic);
         ColumnLayout layout = ColumnLayout.arrangeColumns(
                 columns, statement.primaryKey(), statement.options().clusteringOrder());
-        Table view = layout.createTable(
-                schema.nextTableId(), statement.table(), definition.withPartitionSelection(baseTable));
+        Table view = layout.withNullableColumns(column -> !isAggregateView && isNullable(column, baseTable, filters))
+                .createTable(schema.nextTableId(), statement.table(), definition.withPartitionSelection(baseTable));
         checkPrimaryKey(view, baseTable, filters);
         return schema.withTable(TableOptions.applyOptions(view, properties));
     }
@@ -143,6 +143,12 @@ final class ViewChanges {
         return names.stream().map(compiler::getColumn).toList();
     }
 
+    /** Returns whether a row of the view can lack a value in the clustering column {@code column}. */
+    private static boolean isNullable(Column column, Table baseTable, List<ColumnFilter> filters) {
+        return baseTable.getPrimaryKey().stream().noneMatch(key -> key.id() == column.id())
+                && filters.stream().noneMatch(filter -> filter.columnId() == column.id());
+    }
+
     private static void checkPrimaryKey(Table view, Table baseTable, List<ColumnFilter> filters) {
         List<Integer> baseKeyIds =
                 baseTable.getPrimaryKey().stream().map(Column::id).toList();
@@ -158,10 +164,13 @@ final class ViewChanges {
                     .map(ColumnFilter::operator)
                     .toList();
             if (operators.contains(Operator.IS_NULL)) {
-                throw createInvalid("view key column " + column.name() + " is never null, so it cannot have IS NULL");
+                throw createInvalid(
+                        "view key column " + column.name()
+                                + " is never null if it has a filter, so it cannot have IS NULL. A clustering column without any filter can be null");
             }
-            if (operators.isEmpty() && !baseKeyIds.contains(column.id())) {
-                throw createInvalid("view key column " + column.name() + " must be restricted, as by IS NOT NULL");
+            if (operators.isEmpty() && !baseKeyIds.contains(column.id()) && !column.isNullableKey()) {
+                throw createInvalid(
+                        "the view's partition key column " + column.name() + " must be restricted, as by IS NOT NULL");
             }
         }
     }

@@ -29,7 +29,7 @@ record CutPager(CutScanner cuts, ScanPosition start, Function<PageSnapshots, Com
     /** A younger cut is about as fresh as a new one. */
     private static final long MIN_REFRESH_AGE_MICROS = 1_000_000;
 
-    private static final String LOST_CUT_WARNING =
+    static final String LOST_CUT_WARNING =
             "The snapshots of this scan are lost or older than the view's max_staleness, so a row that moves"
                     + " between partitions can be missing or repeated; raise max_staleness, or scan the base table";
 

@@ -56,7 +56,7 @@ record CutScanner(CompiledSelect select, PageAttempt attempt, List<KeyRange> ran
     }
 
     PartitionDigester createDigester() {
-        return new PartitionDigester(attempt.execution(), select.table, Objects.requireNonNull(select.baseTable));
+        return new PartitionDigester(attempt, select.table, Objects.requireNonNull(select.baseTable));
     }
 
     private <T> CompletableFuture<T> runInNewCut(

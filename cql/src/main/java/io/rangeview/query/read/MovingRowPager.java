@@ -48,7 +48,7 @@ final class MovingRowPager {
             Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner) {
         this.select = select;
         this.database = attempt.execution().database();
-        this.digester = new PartitionDigester(attempt.execution(), select.table, requireNonNull(select.baseTable));
+        this.digester = new PartitionDigester(attempt, select.table, requireNonNull(select.baseTable));
         this.ranges = ranges;
         this.start = state == null
                 ? new ScanPosition(0, ranges.getFirst())

@@ -4,6 +4,7 @@ import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
+import io.rangeview.request.KeyPlacement;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import java.util.ArrayList;
@@ -24,19 +25,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineNanos the monotonic time after which no attempt starts a read
  * @param unretainedEndKeys the keys at which earlier attempts have ended without a snapshot
+ * @param placement null unless the read is paged, and an expiry can move its rows
  */
 record PageAttempt(
         Execution execution,
         long deadlineNanos,
         int lostSnapshotCount,
         boolean verifiesEarlierRows,
-        List<byte[]> unretainedEndKeys) {
+        List<byte[]> unretainedEndKeys,
+        @Nullable KeyPlacement placement) {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(QueryLimits.SCAN_TIMEOUT_MILLIS);
     private static final int MAX_LOST_SNAPSHOT_COUNT = 2;
     private static final int MAX_UNRETAINED_END_COUNT = 2;
 
-    static PageAttempt createFirstAttempt(Execution execution) {
-        return new PageAttempt(execution, execution.clock().getMonotonicNanos() + TIMEOUT_NANOS, 0, false, List.of());
+    static PageAttempt createFirstAttempt(Execution execution, @Nullable KeyPlacement placement) {
+        return new PageAttempt(
+                execution, execution.clock().getMonotonicNanos() + TIMEOUT_NANOS, 0, false, List.of(), placement);
     }
 
     /** Returns the attempt that follows this one's {@code failure}, or null if the page fails. */
@@ -53,11 +57,12 @@ record PageAttempt(
             case PageRestartException.LostSnapshot _ ->
                 lostSnapshotCount == MAX_LOST_SNAPSHOT_COUNT
                         ? null
-                        : new PageAttempt(execution, deadlineNanos, lostSnapshotCount + 1, false, List.of());
+                        : new PageAttempt(execution, deadlineNanos, lostSnapshotCount + 1, false, List.of(), placement);
             case PageRestartException.UnusablePreviousSnapshot _ ->
                 verifiesEarlierRows
                         ? null
-                        : new PageAttempt(execution, deadlineNanos, lostSnapshotCount, true, unretainedEndKeys);
+                        : new PageAttempt(
+                                execution, deadlineNanos, lostSnapshotCount, true, unretainedEndKeys, placement);
             case PageRestartException.UnretainedEnd(KeyRange keys) ->
                 retainsAllSnapshots() ? null : withUnretainedEnd(keys.start());
         };
@@ -65,7 +70,7 @@ record PageAttempt(
 
     PageAttempt createSerialAttempt() {
         Execution serialExecution = execution.withOptions(execution.options().withSerialConsistency());
-        return new PageAttempt(serialExecution, deadlineNanos, 0, false, List.of());
+        return new PageAttempt(serialExecution, deadlineNanos, 0, false, List.of(), placement);
     }
 
     /** Returns whether an earlier attempt has shown that the read of {@code keys} must retain its snapshot. */
@@ -103,6 +108,6 @@ record PageAttempt(
     private PageAttempt withUnretainedEnd(byte[] key) {
         List<byte[]> endKeys = new ArrayList<>(unretainedEndKeys);
         endKeys.add(key);
-        return new PageAttempt(execution, deadlineNanos, lostSnapshotCount, verifiesEarlierRows, endKeys);
+        return new PageAttempt(execution, deadlineNanos, lostSnapshotCount, verifiesEarlierRows, endKeys, placement);
     }
 }

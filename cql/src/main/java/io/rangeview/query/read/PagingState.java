@@ -5,6 +5,7 @@ import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Checksums;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.query.api.QueryException;
+import io.rangeview.request.KeyPlacement;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Version 3 always has the key time, and a {@link PartitionCursor} after it. Version 4 has a {@link CutCursor} there.
+ * A version with {@link #PLACEMENT_FLAG} has the placement time (varint) before the key time.
  *
  * <p>It comes from the client, and the checksum detects only accidents. It is safe to forge because it can only narrow
  * one of the key ranges that the statement itself selects, snapshot ids are random, and a former view that it selects is authorized. It names its table by id, because a key means
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param returnedRowCount the rows of all earlier pages, which count towards {@code LIMIT}
  * @param resumeKey the start of the unread keys of range {@code rangeIndex}, or their end in a reversed scan, without
  *     the table id; for a table that is paged by offset, a hash of the returned rows
+ * @param placementSeconds the {@link KeyPlacement#seconds} of all pages, or 0 if they have none
  * @param keyTimeMicros the time with which the first page evaluated its keys, or 0 if they do not depend on it
  */
 record PagingState(
@@ -38,12 +41,14 @@ record PagingState(
         int rangeIndex,
         byte[] resumeKey,
         PartitionProgress partition,
+        long placementSeconds,
         long keyTimeMicros,
         @Nullable PageCursor cursor) {
 
     private static final int VERSION = 2;
     private static final int CURSOR_VERSION = 3;
     private static final int CUT_VERSION = 4;
+    private static final int PLACEMENT_FLAG = 0x10;
     private static final int TABLE_ID_BYTES = Integer.BYTES;
 
     static PagingState createAt(
@@ -51,6 +56,7 @@ record PagingState(
             boolean isReversed,
             long returnedRowCount,
             PartitionProgress partition,
+            @Nullable KeyPlacement placement,
             long keyTimeMicros,
             @Nullable PageCursor cursor) {
         KeyRange keys = position.remainingKeys();
@@ -62,13 +68,14 @@ record PagingState(
                 position.rangeIndex(),
                 resumeKey,
                 partition,
+                placement == null ? 0 : placement.seconds(),
                 keyTimeMicros,
                 cursor);
     }
 
     /** Returns the state of a table that is paged by offset. */
     static PagingState createAtOffset(Table table, long returnedRowCount, byte[] rowsHash) {
-        return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE, 0, null);
+        return new PagingState(table.id(), returnedRowCount, 0, rowsHash, PartitionProgress.NONE, 0, 0, null);
     }
 
     /** Returns the table id in {@code bytes} without checking them, or 0 if they have none. */
@@ -92,8 +99,9 @@ record PagingState(
                     reader.readVarInt(),
                     reader.readBytes(),
                     new PartitionProgress(reader.readBytes(), reader.readVarLong()),
+                    (version & PLACEMENT_FLAG) == 0 ? 0 : reader.readVarLong(),
                     reader.getRemaining() > Integer.BYTES ? reader.readLong() : 0,
-                    switch (version) {
+                    switch (version & ~PLACEMENT_FLAG) {
                         case CURSOR_VERSION -> PartitionCursor.readFrom(reader);
                         case CUT_VERSION -> CutCursor.readFrom(reader);
                         default -> null;
@@ -103,6 +111,7 @@ record PagingState(
             if (!isIntact
                     || version != state.getVersion()
                     || state.returnedRowCount < 0
+                    || state.placementSeconds < 0
                     || state.partition.rowCount() < 0) {
                 throw createError();
             }
@@ -122,6 +131,9 @@ record PagingState(
                 new ByteWriter().writeByte(getVersion()).writeVarLong(tableId).writeVarLong(returnedRowCount);
         writer.writeVarLong(rangeIndex).writeBytes(resumeKey);
         writer.writeBytes(partition.partitionKey()).writeVarLong(partition.rowCount());
+        if (placementSeconds != 0) {
+            writer.writeVarLong(placementSeconds);
+        }
         if (keyTimeMicros != 0 || cursor != null) {
             writer.writeLong(keyTimeMicros);
         }
@@ -165,11 +177,12 @@ record PagingState(
     }
 
     private int getVersion() {
-        return switch (cursor) {
+        int version = switch (cursor) {
             case null -> VERSION;
             case PartitionCursor _ -> CURSOR_VERSION;
             case CutCursor _ -> CUT_VERSION;
         };
+        return placementSeconds == 0 ? version : version | PLACEMENT_FLAG;
     }
 
     private static QueryException createError() {

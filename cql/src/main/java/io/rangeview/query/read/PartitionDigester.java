@@ -3,6 +3,7 @@ package io.rangeview.query.read;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.coordinator.ViewCut;
 import io.rangeview.query.plan.Execution;
+import io.rangeview.request.KeyPlacement;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadRequest.Selector.Kind;
 import io.rangeview.request.ReadResult;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the hashes of the base primary keys of a view partition's rows, in one snapshot for each bucket. If a new snapshot has the
@@ -29,12 +31,14 @@ final class PartitionDigester {
     private static final int ROW_LIMIT = 32_768;
 
     private final Execution execution;
+    private final @Nullable KeyPlacement placement;
     private final Table view;
     private final Table baseTable;
     private final List<Column> baseKey;
 
-    PartitionDigester(Execution execution, Table view, Table baseTable) {
-        this.execution = execution;
+    PartitionDigester(PageAttempt attempt, Table view, Table baseTable) {
+        this.execution = attempt.execution();
+        this.placement = attempt.placement();
         this.view = view;
         this.baseTable = baseTable;
         this.baseKey = baseTable.getPrimaryKey();
@@ -87,6 +91,7 @@ final class PartitionDigester {
                         selectors,
                         ROW_LIMIT,
                         execution.options().isSerial())
+                .withPlacement(placement)
                 .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
     }
 

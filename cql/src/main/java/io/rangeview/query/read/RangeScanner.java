@@ -384,6 +384,7 @@ final class RangeScanner {
             request = request.withSnapshots(
                     hasLaterRange ? SnapshotRetention.ALWAYS : sink.getRetention(), readSnapshotIds);
         }
-        return request.withSuspectedPause(execution.client().origin().suspectedPauseMicros());
+        return request.withPlacement(source.attempt().placement())
+                .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
     }
 }

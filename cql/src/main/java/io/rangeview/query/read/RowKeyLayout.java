@@ -1,6 +1,7 @@
 package io.rangeview.query.read;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.PartitionKeys;
 import io.rangeview.schema.RowKeys;
@@ -45,11 +46,10 @@ final class RowKeyLayout {
     /** Compares two rows of one partition. */
     boolean hasEqualClustering(List<byte @Nullable []> left, List<byte @Nullable []> right, int columnCount) {
         for (int index = 0; index < columnCount; index++) {
-            byte[] leftValue = left.get(clusteringIndexes[index]);
-            byte[] rightValue = right.get(clusteringIndexes[index]);
-            if (leftValue == null
-                    || rightValue == null
-                    || table.clusteringKey().get(index).type().compare(leftValue, rightValue) != 0) {
+            Column column = table.clusteringKey().get(index);
+            byte[] leftValue = toKeyValue(column, left.get(clusteringIndexes[index]));
+            byte[] rightValue = toKeyValue(column, right.get(clusteringIndexes[index]));
+            if (leftValue == null || rightValue == null || column.compareValues(leftValue, rightValue) != 0) {
                 return false;
             }
         }
@@ -59,9 +59,11 @@ final class RowKeyLayout {
     /** Returns the keys that share the key values of {@code row}: its own, if the layout has all clustering columns. */
     KeyRange getRowKeys(List<byte @Nullable []> row) {
         ByteWriter key = new ByteWriter()
-                .writeRaw(RowKeys.encodeRowKey(table, getPartitionKey(row), getValues(row, clusteringIndexes)));
+                .writeRaw(RowKeys.encodeRowKey(
+                        table, getPartitionKey(row), getValues(row, clusteringIndexes, table.clusteringKey())));
         if (suffixTable != null) {
-            key.writeRaw(RowKeys.encodePartitionPrefix(suffixTable, getValues(row, suffixIndexes)));
+            key.writeRaw(RowKeys.encodePartitionPrefix(
+                    suffixTable, getValues(row, suffixIndexes, suffixTable.partitionKey())));
         }
 
         return KeyRange.ofPrefix(key.toByteArray());
@@ -73,18 +75,23 @@ final class RowKeyLayout {
 
     /** A view row has the values of its base row, which may omit fields. */
     private List<byte[]> getPartitionKey(List<byte @Nullable []> row) {
-        return PartitionKeys.toCanonicalKey(table, getValues(row, partitionIndexes));
+        return PartitionKeys.toCanonicalKey(table, getValues(row, partitionIndexes, table.partitionKey()));
     }
 
-    /** Omits nulls. */
-    private static List<byte[]> getValues(List<byte @Nullable []> row, int[] indexes) {
+    /** Returns the key values of the first of {@code columns}, which are at {@code indexes}. It omits the nulls of a row that has only static values. */
+    static List<byte[]> getValues(List<byte @Nullable []> row, int[] indexes, List<Column> columns) {
         List<byte[]> values = new ArrayList<>(indexes.length);
-        for (int index : indexes) {
-            byte[] value = row.get(index);
+        for (int index = 0; index < indexes.length; index++) {
+            byte[] value = toKeyValue(columns.get(index), row.get(indexes[index]));
             if (value != null) {
                 values.add(value);
             }
         }
         return values;
+    }
+
+    /** Returns null only in a row that has only static values. */
+    static byte @Nullable [] toKeyValue(Column column, byte @Nullable [] value) {
+        return value == null && column.isNullableKey() ? RowKeys.getNullValue() : value;
     }
 }

@@ -1,7 +1,6 @@
 package io.rangeview.query.read;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static java.util.Objects.requireNonNull;
 
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.plan.Execution;
@@ -11,7 +10,6 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,9 +99,8 @@ final class SortingReader implements RowOutput {
 
         knownRows.sort(this::compareRows);
         List<byte @Nullable []> lastRow = knownRows.get((int) rowLimit - 1);
-        List<byte[]> clustering = Arrays.stream(select.sortPrefixIndexes)
-                .mapToObj(index -> requireNonNull(lastRow.get(index)))
-                .toList();
+        List<byte[]> clustering =
+                RowKeyLayout.getValues(lastRow, select.sortPrefixIndexes, select.table.clusteringKey());
         for (RefusedScan scan : refusedScans) {
             lastScan = lastScan.thenCompose(_ -> scanPartition(truncateRanges(scan.ranges(), clustering)));
         }
@@ -163,11 +160,11 @@ final class SortingReader implements RowOutput {
     private int compareRows(List<byte @Nullable []> left, List<byte @Nullable []> right) {
         for (int index = 0; index < select.sortIndexes.length; index++) {
             Column column = select.order.columns().get(index);
-            byte[] leftValue = left.get(select.sortIndexes[index]);
-            byte[] rightValue = right.get(select.sortIndexes[index]);
+            byte[] leftValue = RowKeyLayout.toKeyValue(column, left.get(select.sortIndexes[index]));
+            byte[] rightValue = RowKeyLayout.toKeyValue(column, right.get(select.sortIndexes[index]));
             int storageOrder = leftValue == null || rightValue == null
                     ? Boolean.compare(leftValue != null, rightValue != null)
-                    : Integer.signum(column.type().compare(leftValue, rightValue)) * (column.isDescending() ? -1 : 1);
+                    : Integer.signum(column.compareValues(leftValue, rightValue)) * (column.isDescending() ? -1 : 1);
             if (storageOrder != 0) {
                 return select.order.isReversed() ? -storageOrder : storageOrder;
             }

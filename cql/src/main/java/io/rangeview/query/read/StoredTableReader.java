@@ -6,6 +6,7 @@ import io.rangeview.query.plan.Execution;
 import io.rangeview.query.plan.Failures;
 import io.rangeview.query.restriction.KeyRestrictions;
 import io.rangeview.query.term.Scope;
+import io.rangeview.request.KeyPlacement;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import java.util.List;
@@ -19,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads a base table or view as a list of key ranges, one page at a time. */
 record StoredTableReader(CompiledSelect select) {
     CompletableFuture<QueryResult> readPage(Execution execution) {
-        return runAttempts(PageAttempt.createFirstAttempt(execution));
+        return PlacementPager.isRequired(select, execution)
+                ? new PlacementPager(
+                                select,
+                                execution,
+                                placement -> runAttempts(PageAttempt.createFirstAttempt(execution, placement)))
+                        .readPage()
+                : runAttempts(PageAttempt.createFirstAttempt(execution, null));
     }
 
     /** The restart loop of a page. */
@@ -171,7 +178,8 @@ record StoredTableReader(CompiledSelect select) {
             scannedPage = scanner.scanPage(new PageSnapshots(execution.database()), null);
         }
 
-        return scannedPage.thenApply(page -> buildResult(page, rowLimit - remainingRowCount, keyTimeMicros.get()));
+        return scannedPage.thenApply(
+                page -> buildResult(page, rowLimit - remainingRowCount, attempt.placement(), keyTimeMicros.get()));
     }
 
     /**
@@ -195,7 +203,8 @@ record StoredTableReader(CompiledSelect select) {
         });
     }
 
-    private QueryResult buildResult(ScannedPage page, long earlierRowCount, long keyTimeMicros) {
+    private QueryResult buildResult(
+            ScannedPage page, long earlierRowCount, @Nullable KeyPlacement placement, long keyTimeMicros) {
         PageBuilder rows = page.rows();
         ScanPosition end = page.end();
         try {
@@ -207,6 +216,7 @@ record StoredTableReader(CompiledSelect select) {
                                     select.order.isReversed(),
                                     earlierRowCount + rows.getRowCount(),
                                     page.partition(),
+                                    placement,
                                     keyTimeMicros,
                                     page.cursor()));
         } finally {

@@ -1,5 +1,6 @@
 package io.rangeview.query.restriction;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.query.api.QueryLimits;
 import io.rangeview.query.term.Scope;
 import io.rangeview.schema.Column;
@@ -38,7 +39,10 @@ final class ClusteringRanges {
         List<byte[]> upperValues = evaluateBound(slice.upperBound(), scope);
         List<KeyRange> ranges = new ArrayList<>();
         for (List<byte[]> prefix : prefixes) {
-            List<KeyRange> lowerRanges = getBoundRanges(prefix, slice.lowerBound(), lowerValues, true);
+            // A lower bound is above null.
+            List<KeyRange> lowerRanges = slice.lowerBound() == null
+                    ? List.of(excludeNulls(getPrefixKeys(prefix), slice))
+                    : getBoundRanges(prefix, slice.lowerBound(), lowerValues, true);
             List<KeyRange> upperRanges =
                     slice.isBounded() ? getBoundRanges(prefix, slice.upperBound(), upperValues, false) : lowerRanges;
             addIntersections(lowerRanges, upperRanges, ranges);
@@ -63,7 +67,7 @@ final class ClusteringRanges {
         if (prefix.size() == table.clusteringKey().size()) {
             return mayHaveKeySuffix(table) ? KeyRange.ofPrefix(prefixKey) : KeyRange.ofKey(prefixKey);
         }
-        KeyRange keys = KeyRange.ofPrefix(prefixKey);
+        KeyRange keys = excludeNulls(KeyRange.ofPrefix(prefixKey), slice);
         for (int side = 0; side < 2; side++) {
             boolean isLowerBound = side == 0;
             Bound bound = isLowerBound ? slice.lowerBound() : slice.upperBound();
@@ -75,6 +79,17 @@ final class ClusteringRanges {
             }
         }
         return keys;
+    }
+
+    /** Returns those of {@code prefixKeys}, the rows of one clustering prefix, that have a value in the column which {@code slice} requires. */
+    private static KeyRange excludeNulls(KeyRange prefixKeys, Slice slice) {
+        Column column = slice.nonNullColumn();
+        if (column == null) {
+            return prefixKeys;
+        }
+        ByteWriter nullPrefix = new ByteWriter().writeRaw(prefixKeys.start());
+        column.writeComparable(RowKeys.getNullValue(), nullPrefix);
+        return applyBound(prefixKeys, KeyRange.ofPrefix(nullPrefix.toByteArray()), column, true, false);
     }
 
     /** Moves one end of {@code keys} to an end of {@code equalKeys}, the rows whose {@code column} equals the bound. */

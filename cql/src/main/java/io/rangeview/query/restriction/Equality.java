@@ -89,7 +89,7 @@ public record Equality(
     int compareTuples(List<byte[]> left, List<byte[]> right) {
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
-            int order = column.type().compare(left.get(index), right.get(index));
+            int order = column.compareValues(left.get(index), right.get(index));
             if (order == 0 && column.kind() == ColumnKind.PARTITION_KEY) {
                 // Partitions are identified by bytes: the decimals 1.0 and 1.00 have different tokens.
                 order = Arrays.compareUnsigned(left.get(index), right.get(index));

@@ -51,7 +51,9 @@ public record ReadRestrictions(
         FilteringCheck filteringCheck = new FilteringCheck(compiler.getTable(), indexes);
         Set<Column> restrictedColumns = new HashSet<>();
         Set<Column> singleValuedColumns = new HashSet<>();
-        Set<String> keyStarts = filtering == Filtering.ONLY ? Set.of() : findKeyStarts(relations, compiler.getTable());
+        Table table = compiler.getTable();
+        Set<String> equalityNames = findEqualityNames(relations, table);
+        Set<String> keyStarts = filtering == Filtering.ONLY ? Set.of() : findKeyStarts(equalityNames, table);
         for (Relation relation : relations) {
             if (relation.kind() == Relation.Kind.TOKEN) {
                 keyRelations.add(relation);
@@ -60,10 +62,14 @@ public record ReadRestrictions(
             List<Column> columns =
                     relation.columnNames().stream().map(compiler::getColumn).toList();
             restrictedColumns.addAll(columns);
-            if (hasSingleValue(relation)) {
+            if (hasSingleValue(relation) || selectsNullKey(relation, table)) {
                 singleValuedColumns.addAll(columns);
             }
-            if (isComparison(relation) && keyStarts.contains(columns.getFirst().name())) {
+            String name = columns.getFirst().name();
+            boolean selectsKeys = isComparison(relation)
+                    || selectsNullKey(relation, table)
+                    || (isNullableKeyTest(relation, table) && !equalityNames.contains(name));
+            if (selectsKeys && keyStarts.contains(name)) {
                 keyRelations.add(relation);
             } else if (filtering == Filtering.REFUSED && indexes.isEmpty()) {
                 throw FilteringCheck.createError(relation);
@@ -106,14 +112,18 @@ public record ReadRestrictions(
         return restrictedColumns.stream().anyMatch(column -> column.kind() == kind);
     }
 
-    /** Returns the columns whose comparisons select key ranges: a prefix with equalities, and the column after it. */
-    private static Set<String> findKeyStarts(List<Relation> relations, Table table) {
+    private static Set<String> findEqualityNames(List<Relation> relations, Table table) {
         Set<String> equalityNames = new HashSet<>();
         for (Relation relation : relations) {
-            if (isComparison(relation) && !relation.operator().isSlice()) {
+            if ((isComparison(relation) && !relation.operator().isSlice()) || selectsNullKey(relation, table)) {
                 equalityNames.addAll(relation.columnNames());
             }
         }
+        return equalityNames;
+    }
+
+    /** Returns the columns whose comparisons select key ranges: a prefix with equalities, and the column after it. */
+    private static Set<String> findKeyStarts(Set<String> equalityNames, Table table) {
         Set<String> names = new HashSet<>();
         for (Column column : table.getPrimaryKey()) {
             names.add(column.name());
@@ -131,6 +141,20 @@ public record ReadRestrictions(
         return hasWholeColumns && relation.operator().selectsKeys();
     }
 
+    /** Returns whether {@code relation} is {@code IS NULL} or {@code IS NOT NULL} on a nullable clustering column. */
+    static boolean isNullableKeyTest(Relation relation, Table table) {
+        return relation.kind() == Relation.Kind.COLUMN
+                && relation.operator().isNullTest()
+                && table.clusteringKey().stream()
+                        .anyMatch(column -> column.isNullableKey()
+                                && column.name().equals(relation.columnNames().getFirst()));
+    }
+
+    /** Such a relation restricts like {@code =}. */
+    private static boolean selectsNullKey(Relation relation, Table table) {
+        return relation.operator() == Operator.IS_NULL && isNullableKeyTest(relation, table);
+    }
+
     static boolean hasSingleValue(Relation relation) {
         boolean isShortList = relation.operator() == Operator.IN
                 && relation.operand() instanceof Expression.Tuple list
@@ -143,7 +167,7 @@ public record ReadRestrictions(
         Map<String, List<Operator>> operatorsByColumn = new HashMap<>();
         for (Relation relation : relations) {
             RestrictionCompiler.resolveColumns(relation, compiler);
-            if (!isComparison(relation)) {
+            if (!isComparison(relation) && !selectsNullKey(relation, compiler.getTable())) {
                 continue;
             }
             Operator operator = relation.operator();

@@ -9,6 +9,7 @@ import io.rangeview.query.term.Term;
 import io.rangeview.query.term.TermCompiler;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
 import java.util.ArrayList;
@@ -87,6 +88,10 @@ public final class RestrictionCompiler {
                 || operator == Operator.CONTAINS_KEY) {
             throw createInvalid("the elements and fields of column " + firstColumn.name() + " are not a key");
         }
+        if (ReadRestrictions.isNullableKeyTest(relation, table)) {
+            addNullTest(firstColumn, operator);
+            return;
+        }
         if (!operator.selectsKeys()) {
             throw QueryException.createUnsupported(
                     operator.getSymbol() + " on token(), or in the WHERE clause of a write");
@@ -105,7 +110,21 @@ public final class RestrictionCompiler {
         } else {
             List<Term> terms = KeyTerms.compileTuple(relation, relation.operand(), columns, compiler);
             Bound bound = new Bound(columns, terms, operator.isInclusive());
-            clusteringSlice = clusteringSlice.withBound(operator, bound, "the clustering key");
+            clusteringSlice = clusteringSlice
+                    .withBound(operator, bound, "the clustering key")
+                    .withoutNulls(firstColumn);
+        }
+    }
+
+    private void addNullTest(Column column, Operator operator) {
+        if (operator == Operator.IS_NULL) {
+            addEquality(new Equality(
+                    List.of(column),
+                    List.of(List.of(new Term.Constant(column.type(), RowKeys.getNullValue()))),
+                    null,
+                    false));
+        } else {
+            clusteringSlice = clusteringSlice.withoutNulls(column);
         }
     }
 

@@ -10,6 +10,7 @@ import io.rangeview.schema.ColumnFilter;
 import io.rangeview.schema.ColumnKind;
 import io.rangeview.schema.CqlType;
 import io.rangeview.schema.Operator;
+import io.rangeview.schema.RowKeys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
- * A restriction that is tested on each row that was read. A null value satisfies only {@code IS NULL}.
+ * A restriction that is tested on each row that was read. A null value satisfies only {@code IS NULL}, but in a slice's later columns it sorts first.
  *
  * @param values the left side: one term, or one for each column of a multi-column restriction
  * @param alternatives the right side
@@ -84,10 +85,10 @@ public record RowFilter(List<Term> values, Operator operator, Equality alternati
             List<byte[]> tuple = new ArrayList<>(values.size());
             for (Term term : values) {
                 byte[] value = term.evaluate(row);
-                if (value == null) {
+                if (value == null && (tuple.isEmpty() || !operator.isSlice())) {
                     return false;
                 }
-                tuple.add(value);
+                tuple.add(value == null ? RowKeys.getNullValue() : value);
             }
             return matchesTuple(tuple, operands);
         };

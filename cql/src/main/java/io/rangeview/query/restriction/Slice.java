@@ -1,12 +1,24 @@
 package io.rangeview.query.restriction;
 
 import io.rangeview.query.api.QueryException;
+import io.rangeview.schema.Column;
 import io.rangeview.schema.Operator;
 import org.jspecify.annotations.Nullable;
 
-/** An optional lower and upper bound, in the ascending order of the values. */
-record Slice(@Nullable Bound lowerBound, @Nullable Bound upperBound) {
-    static final Slice UNBOUNDED = new Slice(null, null);
+/**
+ * An optional lower and upper bound, in the ascending order of the values.
+ *
+ * @param nonNullColumn the first column of the bounds or that of {@code IS NOT NULL}, if it is nullable. Its nulls are outside the slice
+ */
+record Slice(
+        @Nullable Bound lowerBound,
+        @Nullable Bound upperBound,
+        @Nullable Column nonNullColumn) {
+    static final Slice UNBOUNDED = new Slice(null, null, null);
+
+    Slice withoutNulls(Column column) {
+        return column.isNullableKey() ? new Slice(lowerBound, upperBound, column) : this;
+    }
 
     boolean isBounded() {
         return lowerBound != null || upperBound != null;
@@ -24,7 +36,7 @@ record Slice(@Nullable Bound lowerBound, @Nullable Bound upperBound) {
         if ((setsLowerBound && lowerBound != null) || (setsUpperBound && upperBound != null)) {
             throw createRepeatedBoundError(subject);
         }
-        return new Slice(setsLowerBound ? bound : lowerBound, setsUpperBound ? bound : upperBound);
+        return new Slice(setsLowerBound ? bound : lowerBound, setsUpperBound ? bound : upperBound, nonNullColumn);
     }
 
     static QueryException createRepeatedBoundError(String subject) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@code view_ttl('name')} on a base table: null if that view has no row for the base row, 0 if it has a permanent one, and otherwise the seconds until that
  * expires. It evaluates the view's stored filters, so that no client has to interpret their text.
  *
- * @param conditions the view's filters, and {@code IS NOT NULL} for each of its key columns
+ * @param conditions the view's filters, and {@code IS NOT NULL} for each of its key columns that is not nullable
  */
 record ViewTtl(Table view, List<Condition> conditions, Term rowTtl) implements Term {
     /**
@@ -46,7 +46,8 @@ record ViewTtl(Table view, List<Condition> conditions, Term rowTtl) implements T
             throw QueryException.createInvalid("view " + viewName + " has GROUP BY, so it has no row for a base row");
         }
         List<ColumnFilter> filters = new ArrayList<>(requireNonNull(view.view()).filters());
-        view.getPrimaryKey()
+        view.getPrimaryKey().stream()
+                .filter(key -> !key.isNullableKey())
                 .forEach(key -> filters.add(new ColumnFilter(key.id(), key.type(), Operator.IS_NOT_NULL, List.of())));
         List<Condition> conditions = new ArrayList<>();
         for (ColumnFilter filter : filters) {

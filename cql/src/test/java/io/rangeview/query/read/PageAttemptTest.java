@@ -20,7 +20,7 @@ final class PageAttemptTest {
     private static final KeyRange OTHER_KEYS = new KeyRange(new byte[] {2}, new byte[] {3});
 
     private final PageAttempt firstAttempt = PageAttempt.createFirstAttempt(
-            new Execution(null, new SystemClock(), 1, null, QueryOptions.DEFAULT, null, null, null, null));
+            new Execution(null, new SystemClock(), 1, null, QueryOptions.DEFAULT, null, null, null, null), null);
 
     @Test
     void repeatsAPageOnceAsSerialAfterAnUnprovenExpiry() {

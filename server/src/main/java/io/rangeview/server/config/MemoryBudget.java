@@ -124,7 +124,10 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
 
     /** Returns the JVM's heap limit. */
     public long getMaxHeapBytes() {
-        return getHeapBytes() + getReassignableStoreBytes() - getExtraViewCacheBytes() - RocksStores.computeUnflushedBytes(getStoreBytes());
+        return getHeapBytes()
+                + getReassignableStoreBytes()
+                - getExtraViewCacheBytes()
+                - RocksStores.computeUnflushedBytes(getStoreBytes());
     }
 
     /** Returns the heap that is left for requests, replication and maintenance, which is the root of the memory accounts. */
@@ -241,7 +244,8 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
 
     /** Returns the heap for the copies that checkpoints make, and for the index of the pages. The stores keep growing beyond the largest heap. */
     private long getStoreHeapBytes() {
-        return RocksStores.computeUnflushedBytes(getStoreBytes()) / 3 + Math.min(getStoreBytes() / 32, MAX_HEAP_BYTES / 5);
+        return RocksStores.computeUnflushedBytes(getStoreBytes()) / 3
+                + Math.min(getStoreBytes() / 32, MAX_HEAP_BYTES / 5);
     }
 
     private long getReassignableStoreBytes() {
