@@ -1,5 +1,10 @@
 package io.rangeview.storage.log;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.Directories;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,16 +14,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A log directory in the file system. */
+/**
+ * A log directory in the file system. Segments are written with direct I/O where that is supported, which saves a third of a sync's CPU time and
+ * leaves the page cache to the stores. See journal/design/raft-log.md.
+ */
 final class FileLogDirectory implements LogDirectory {
     /** Bounds the direct buffer that the JDK allocates and caches per thread for a heap buffer's I/O. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final Path directory;
+    private final BlockWriter blockWriter = new BlockWriter(MAX_TRANSFER_BYTES);
 
     FileLogDirectory(Path directory) throws IOException {
         this.directory = directory;
@@ -35,9 +44,31 @@ final class FileLogDirectory implements LogDirectory {
     @Override
     public LogFile openFile(String name) throws IOException {
         Path path = directory.resolve(name);
-        FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        return openReader(path, FileChannel.open(path, CREATE, WRITE), null);
+    }
+
+    @Override
+    public LogFile openSegment(String name) throws IOException {
+        Path path = directory.resolve(name);
+        FileChannel directChannel = tryOpenDirectly(path);
+        return openReader(
+                path, directChannel == null ? FileChannel.open(path, CREATE, READ, WRITE) : directChannel, blockWriter);
+    }
+
+    /** Returns null if the file system has no direct I/O, or needs larger blocks for it. The fallback reports any other failure. */
+    private @Nullable FileChannel tryOpenDirectly(Path path) {
         try {
-            return new OpenFile(channel, new RandomAccessFile(path.toFile(), "r"));
+            return BlockWriter.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0
+                    ? FileChannel.open(path, CREATE, READ, WRITE, OperatingSystem.getDirectOption())
+                    : null;
+        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
+            return null;
+        }
+    }
+
+    private static LogFile openReader(Path path, FileChannel channel, @Nullable BlockWriter writer) throws IOException {
+        try {
+            return new OpenFile(channel, new RandomAccessFile(path.toFile(), "r"), writer);
         } catch (IOException exception) {
             channel.close();
             throw exception;
@@ -65,7 +96,10 @@ final class FileLogDirectory implements LogDirectory {
     }
 
     /** Reads have their own descriptor, because interrupting a thread that reads a channel closes the channel. */
-    private record OpenFile(FileChannel channel, RandomAccessFile reader) implements LogFile {
+    private record OpenFile(
+            FileChannel channel,
+            RandomAccessFile reader,
+            @Nullable BlockWriter blockWriter) implements LogFile {
         @Override
         public long getSize() throws IOException {
             return reader.length();
@@ -85,6 +119,10 @@ final class FileLogDirectory implements LogDirectory {
 
         @Override
         public void write(long offset, byte[] source, int length) throws IOException {
+            if (blockWriter != null) {
+                blockWriter.writeBytes(channel, offset, source, length);
+                return;
+            }
             for (int position = 0; position < length; ) {
                 ByteBuffer buffer = ByteBuffer.wrap(source, position, Math.min(MAX_TRANSFER_BYTES, length - position));
                 position += channel.write(buffer, offset + position);
@@ -92,7 +130,15 @@ final class FileLogDirectory implements LogDirectory {
         }
 
         @Override
+        public void flush() throws IOException {
+            if (blockWriter != null) {
+                blockWriter.flushBlocks();
+            }
+        }
+
+        @Override
         public void sync() throws IOException {
+            flush();
             channel.force(false);
         }
 

@@ -11,6 +11,14 @@ public interface LogDirectory {
     /** Opens a file, and creates it if it does not exist. */
     LogFile openFile(String name) throws IOException;
 
+    /**
+     * As {@link #openFile}, for a file that is written from its start to its end. A write may replace up to 4 KiB after its end with zeros, and is
+     * certain to be readable only after {@link LogFile#flush} or {@link LogFile#sync}.
+     */
+    default LogFile openSegment(String name) throws IOException {
+        return openFile(name);
+    }
+
     /** Renames a file atomically. It may be open. */
     void renameFile(String oldName, String newName) throws IOException;
 

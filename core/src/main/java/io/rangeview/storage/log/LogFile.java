@@ -13,6 +13,9 @@ public interface LogFile extends Closeable {
     /** Writes the first {@code length} bytes of {@code source} at {@code offset}. */
     void write(long offset, byte[] source, int length) throws IOException;
 
+    /** Passes the written bytes to the operating system, so that they survive the process. */
+    default void flush() throws IOException {}
+
     /** Makes the bytes and the size durable. */
     void sync() throws IOException;
 }

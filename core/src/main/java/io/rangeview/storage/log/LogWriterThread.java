@@ -3,6 +3,7 @@ package io.rangeview.storage.log;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.StorageException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class LogWriterThread {
     /** A frame of this size amortizes its sync, so pacing would only limit bandwidth. */
     private static final long UNPACED_FRAME_BYTES = 1 << 20;
+
+    /** A direct write of the seal costs almost as much as a sync, so a busy log omits it. */
+    private static final long SEAL_DELAY_MILLIS = 20;
 
     private final SyncPacer pacer;
     private final LongConsumer syncObserver;
@@ -56,7 +60,7 @@ final class LogWriterThread {
         do {
             // Under load, a request arrives during this wait, and its loop then need not wake the thread.
             waitForSyncInterval(frameBytes);
-            wakeSignals.acquireUninterruptibly();
+            waitForRequest(log);
             isLastRound = isStopping;
             boolean isFrameDue;
             do {
@@ -69,6 +73,18 @@ final class LogWriterThread {
                 syncObserver.accept(System.nanoTime() - startNanos);
             } while (isFrameDue);
         } while (!isLastRound);
+        log.flushSeal();
+    }
+
+    private void waitForRequest(SegmentedRaftLog log) {
+        try {
+            if (!wakeSignals.tryAcquire(SEAL_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+                log.flushSeal();
+                wakeSignals.acquire();
+            }
+        } catch (InterruptedException exception) {
+            throw new IllegalStateException("the log writer was interrupted", exception);
+        }
     }
 
     private void waitForSyncInterval(long frameBytes) {

@@ -23,7 +23,6 @@ import java.util.regex.Pattern;
 final class SegmentFiles implements Closeable {
     private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{12})\\.(segment|spare)");
     private static final int MAX_GROWTH_STEP_BYTES = 512 << 10;
-    private static final int MAX_PAGE_BYTES = 4096;
 
     /** An open file. {@code name} and {@code size} belong to the writer. */
     private static final class Segment {
@@ -68,7 +67,7 @@ final class SegmentFiles implements Closeable {
             if (!matcher.matches()) {
                 continue;
             }
-            Segment segment = new Segment(directory.openFile(name), name);
+            Segment segment = new Segment(directory.openSegment(name), name);
             if (matcher.group(2).equals("segment")) {
                 segments.put(Long.parseLong(matcher.group(1)), segment);
                 files.put(Long.parseLong(matcher.group(1)), segment.file);
@@ -101,7 +100,6 @@ final class SegmentFiles implements Closeable {
         Segment segment = segments.lastEntry().getValue();
         ByteWriter buffer = frame.getBuffer();
         SegmentFormat.encodeFrameHeader(buffer.getArray(), buffer.getLength(), salt, number);
-        clearLastPage(segment, frame);
         segment.file.write(frame.getOffset(), buffer.getArray(), buffer.getLength());
         if (frame.getEndOffset() + SegmentFormat.FRAME_HEADER_BYTES > segment.size) {
             segment.file.write(frame.getEndOffset(), zeros, zeros.length);
@@ -118,11 +116,17 @@ final class SegmentFiles implements Closeable {
         }
     }
 
-    /** Marks the last segment's frames before {@code offset} as durable. The seal itself needs no sync. */
+    /** Marks the last segment's frames before {@code offset} as durable. The seal itself needs no sync, but a {@link #flushSeal}. */
     void writeSeal(int offset, long nextNumber) throws IOException {
         byte[] seal = new byte[SegmentFormat.FRAME_HEADER_BYTES];
         SegmentFormat.encodeFrameHeader(seal, seal.length, salt, nextNumber);
         segments.lastEntry().getValue().file.write(offset, seal, seal.length);
+    }
+
+    void flushSeal() throws IOException {
+        if (!segments.isEmpty()) {
+            segments.lastEntry().getValue().file.flush();
+        }
     }
 
     SyncCountFile getSyncCountFile() {
@@ -187,26 +191,13 @@ final class SegmentFiles implements Closeable {
         }
     }
 
-    /**
-     * Overwrites the stale page in which {@code frame} and its seal end, if no earlier frame is in it. Before a write to a part
-     * of a page that is not cached, the kernel would read it from the disk.
-     */
-    private void clearLastPage(Segment segment, Frame frame) throws IOException {
-        int pageBytes = Math.min(MAX_PAGE_BYTES, zeros.length);
-        int pageOffset = (frame.getEndOffset() + SegmentFormat.FRAME_HEADER_BYTES - 1) / pageBytes * pageBytes;
-        boolean isStale = pageOffset >= frame.getOffset() + SegmentFormat.FRAME_HEADER_BYTES;
-        if (isStale && pageOffset <= segment.size - pageBytes) {
-            segment.file.write(pageOffset, zeros, pageBytes);
-        }
-    }
-
     private void startSegment(long sequence) throws IOException {
         Segment segment = spares.poll();
         sparePolicy.recordSegmentStart(spares.size());
         if (segment == null) {
             // No segment has sequence 0, so recycling never renames another file to this name.
             String name = formatName(0, "spare");
-            segment = new Segment(directory.openFile(name), name);
+            segment = new Segment(directory.openSegment(name), name);
         }
         segments.put(sequence, segment);
         salt = random.nextLong();

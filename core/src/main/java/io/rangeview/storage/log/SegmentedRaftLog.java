@@ -78,6 +78,7 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
                     recovery.getLastSegmentRecordCount());
             files.resumeWriting(recovery);
             files.writeSeal(recovery.getEndOffset(), syncCount.get() + 1);
+            files.flushSeal();
         }
         syncCountAtStart = syncCount.get();
         reader = new EntryReader(this, state, buffer, files);
@@ -370,6 +371,11 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         } catch (IOException exception) {
             throw new StorageException("cannot close the log: " + exception, exception);
         }
+    }
+
+    /** The writer's step once no frame has followed for a while. The next frame would have replaced the seal before it reached the file. */
+    void flushSeal() {
+        runDiskOperation(files::flushSeal);
     }
 
     /** Returns the number of entries in the open frame. */

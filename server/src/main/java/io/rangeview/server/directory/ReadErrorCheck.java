@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.range.RangeDirectories;
@@ -190,7 +191,7 @@ public final class ReadErrorCheck {
         public int readChunk(Path file, long offset) throws IOException {
             if (file.toString().endsWith(".sst")) {
                 try {
-                    return readChunkWithOption(file, offset, getDirectOption());
+                    return readChunkWithOption(file, offset, OperatingSystem.getDirectOption());
                 } catch (IOException | UnsupportedOperationException | ReflectiveOperationException failure) {
                     if (failure instanceof IOException ioFailure && FileErrors.isReadError(ioFailure)) {
                         throw ioFailure;
@@ -199,13 +200,6 @@ public final class ReadErrorCheck {
                 }
             }
             return readChunkWithOption(file, offset, READ);
-        }
-
-        /** The option is in the optional module {@code jdk.unsupported}, for whose classes javac's warning cannot be suppressed. */
-        private static OpenOption getDirectOption() throws ReflectiveOperationException {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
         }
 
         /** Opens {@code file} for each chunk, so that the operator can replace it. */
