@@ -10,9 +10,13 @@ final class EntryCache {
     private static final int INITIAL_CAPACITY = 16;
 
     private @Nullable Entry[] ring = new Entry[INITIAL_CAPACITY];
+
+    /** For each slot, the sum of the sizes of all earlier entries. Sizes thus need no visit to an entry, which is mostly a cache miss. */
+    private long[] startOffsets = new long[INITIAL_CAPACITY];
+
     private long firstIndex;
     private long endIndex;
-    private long byteCount;
+    private long endOffset;
 
     EntryCache(long nextIndex) {
         firstIndex = nextIndex;
@@ -24,24 +28,24 @@ final class EntryCache {
     }
 
     long getByteCount() {
-        return byteCount;
+        return endOffset - getOffset(firstIndex);
     }
 
-    Entry getEntry(long index) {
-        return Objects.requireNonNull(ring[getSlot(index)]);
+    /** Returns the size of the cached entries in {@code [fromIndex, toIndex]}. */
+    long countBytes(long fromIndex, long toIndex) {
+        long startIndex = Math.max(fromIndex, firstIndex);
+        return startIndex > toIndex ? 0 : getOffset(toIndex + 1) - getOffset(startIndex);
     }
 
     /** Returns entries of {@code [fromIndex, toIndex]}: the first, and further ones within {@code maxBytes}. */
     List<Entry> getEntries(long fromIndex, long toIndex, long maxBytes) {
         List<Entry> entries = new ArrayList<>(Math.clamp(toIndex - fromIndex + 1, 0, 256));
-        long totalBytes = 0;
+        long startOffset = getOffset(fromIndex);
         for (long index = fromIndex; index <= toIndex; index++) {
-            Entry entry = getEntry(index);
-            totalBytes += entry.getByteCount();
-            if (totalBytes > maxBytes && index > fromIndex) {
+            if (index > fromIndex && getOffset(index + 1) - startOffset > maxBytes) {
                 break;
             }
-            entries.add(entry);
+            entries.add(Objects.requireNonNull(ring[getSlot(index)]));
         }
         return entries;
     }
@@ -50,18 +54,22 @@ final class EntryCache {
         if (endIndex - firstIndex == ring.length) {
             doubleCapacity();
         }
-        ring[getSlot(endIndex++)] = entry;
-        byteCount += entry.getByteCount();
+        int slot = getSlot(endIndex++);
+        ring[slot] = entry;
+        startOffsets[slot] = endOffset;
+        endOffset += entry.getByteCount();
     }
 
     void evictFirst() {
-        clearSlot(firstIndex++);
+        ring[getSlot(firstIndex++)] = null;
     }
 
     /** Drops the entries from {@code index} on, so that the next entry has {@code index}. */
     void truncateFrom(long index) {
         while (endIndex > Math.max(index, firstIndex)) {
-            clearSlot(--endIndex);
+            int slot = getSlot(--endIndex);
+            ring[slot] = null;
+            endOffset = startOffsets[slot];
         }
         firstIndex = Math.min(firstIndex, index);
         endIndex = index;
@@ -69,14 +77,13 @@ final class EntryCache {
 
     void reset(long nextIndex) {
         ring = new Entry[INITIAL_CAPACITY];
+        startOffsets = new long[INITIAL_CAPACITY];
         firstIndex = nextIndex;
         endIndex = nextIndex;
-        byteCount = 0;
     }
 
-    private void clearSlot(long index) {
-        byteCount -= getEntry(index).getByteCount();
-        ring[getSlot(index)] = null;
+    private long getOffset(long index) {
+        return index >= endIndex ? endOffset : startOffsets[getSlot(index)];
     }
 
     private int getSlot(long index) {
@@ -85,9 +92,13 @@ final class EntryCache {
 
     private void doubleCapacity() {
         @Nullable Entry[] largerRing = new Entry[ring.length * 2];
+        long[] largerOffsets = new long[largerRing.length];
         for (long index = firstIndex; index < endIndex; index++) {
-            largerRing[(int) index & (largerRing.length - 1)] = getEntry(index);
+            int slot = (int) index & (largerRing.length - 1);
+            largerRing[slot] = ring[getSlot(index)];
+            largerOffsets[slot] = startOffsets[getSlot(index)];
         }
         ring = largerRing;
+        startOffsets = largerOffsets;
     }
 }

@@ -233,7 +233,7 @@ final class Leader implements Role {
 
     private void advanceCommitIndex() {
         ReplicaLog log = replica.log;
-        if (log.getCommitIndex() < log.getLastIndex()) {
+        if (log.getCommitIndex() < log.getLastIndex() && members.mayHaveQuorumAfter(log.getCommitIndex())) {
             long quorumIndex = members.computeQuorumIndex();
             // Counting replicas commits only entries of the current term (Raft paper, figure 8).
             if (quorumIndex >= termStartIndex) {

@@ -67,6 +67,16 @@ final class MemberTable {
         return streams.stream().anyMatch(stream -> stream.isFullVoter && isResponsive(stream));
     }
 
+    /** Returns false only if {@link #computeQuorumIndex} is at most {@code index}. Most flushes follow no acknowledgement, and end here. */
+    boolean mayHaveQuorumAfter(long index) {
+        for (int position = 0; position < streams.size(); position++) {
+            if (streams.get(position).progress.matchIndex.getValue() > index) {
+                return true;
+            }
+        }
+        return replica.getMembership().voters().size() == 1;
+    }
+
     long computeQuorumIndex() {
         return computeQuorumValue(progress -> progress.matchIndex, replica.log.getDurableIndex(), Replica.NO_NODE);
     }

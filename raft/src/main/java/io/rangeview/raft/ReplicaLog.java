@@ -123,7 +123,7 @@ final class ReplicaLog {
 
     void commitTo(long index) {
         if (index > commitIndex) {
-            uncommittedBytes -= countCachedBytes(commitIndex + 1, index);
+            uncommittedBytes -= cache.countBytes(commitIndex + 1, index);
             commitIndex = index;
             memberships.commitTo(index);
         }
@@ -191,14 +191,14 @@ final class ReplicaLog {
 
     /** Leaves the written entries only on the disk, committed or not, as a restart does. */
     void evictWrittenEntries() {
-        uncommittedBytes -= countCachedBytes(commitIndex + 1, writtenIndex);
+        uncommittedBytes -= cache.countBytes(commitIndex + 1, writtenIndex);
         while (cache.getFirstIndex() <= writtenIndex) {
             cache.evictFirst();
         }
     }
 
     private void truncateFrom(long index) {
-        uncommittedBytes -= countCachedBytes(index, getLastIndex());
+        uncommittedBytes -= cache.countBytes(index, getLastIndex());
         terms.truncateFrom(index);
         cache.truncateFrom(index);
         memberships.truncateFrom(index);
@@ -222,13 +222,5 @@ final class ReplicaLog {
         truncationCount++;
         hasUnsyncedWrites = true;
         output.resetLog(base);
-    }
-
-    private long countCachedBytes(long fromIndex, long toIndex) {
-        long byteCount = 0;
-        for (long index = Math.max(fromIndex, cache.getFirstIndex()); index <= toIndex; index++) {
-            byteCount += cache.getEntry(index).getByteCount();
-        }
-        return byteCount;
     }
 }

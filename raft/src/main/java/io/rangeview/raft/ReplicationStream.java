@@ -1,6 +1,5 @@
 package io.rangeview.raft;
 
-import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -11,8 +10,6 @@ import java.util.List;
  * member has restored a snapshot.
  */
 final class ReplicationStream {
-    private record InflightAppend(long lastIndex, int entryCount, long byteCount) {}
-
     final long followerId;
     final MemberProgress progress;
 
@@ -27,9 +24,7 @@ final class ReplicationStream {
     boolean isNewVoter;
 
     private final Replica replica;
-    private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>();
-    private long inflightBytes;
-    private int inflightEntries;
+    private final InflightWindow inflight = new InflightWindow();
     private long nextIndex;
     private long generation;
     private long sentCommitIndex;
@@ -58,11 +53,7 @@ final class ReplicationStream {
         }
         progress.handleAcknowledgement(acknowledgement, tickCount);
         long durableIndex = acknowledgement.durableIndex();
-        while (!inflightAppends.isEmpty() && inflightAppends.getFirst().lastIndex() <= durableIndex) {
-            InflightAppend append = inflightAppends.removeFirst();
-            inflightBytes -= append.byteCount();
-            inflightEntries -= append.entryCount();
-        }
+        inflight.removeUpTo(durableIndex);
         if (isAwaitingSnapshot && durableIndex >= replica.log.getBaseIndex()) {
             restartAfter(durableIndex);
         }
@@ -96,10 +87,10 @@ final class ReplicationStream {
         long sendableIndex = replica.getSendableIndex();
         while (nextIndex <= sendableIndex
                 && !isLoading
-                && inflightBytes < options.maxInflightBytes()
-                && inflightEntries < options.maxInflightEntries()) {
+                && inflight.getByteCount() < options.maxInflightBytes()
+                && inflight.getEntryCount() < options.maxInflightEntries()) {
             long windowEndIndex =
-                    Math.min(nextIndex + options.maxInflightEntries() - inflightEntries - 1, sendableIndex);
+                    Math.min(nextIndex + options.maxInflightEntries() - inflight.getEntryCount() - 1, sendableIndex);
             if (nextIndex >= log.getFirstCachedIndex()) {
                 sendAppend(log.getCachedEntries(nextIndex, windowEndIndex, options.maxAppendBytes()));
             } else {
@@ -154,9 +145,7 @@ final class ReplicationStream {
             byteCount += entry.getByteCount();
         }
         nextIndex += entries.size();
-        inflightAppends.addLast(new InflightAppend(nextIndex - 1, entries.size(), byteCount));
-        inflightBytes += byteCount;
-        inflightEntries += entries.size();
+        inflight.addAppend(nextIndex - 1, entries.size(), Math.toIntExact(byteCount));
     }
 
     private void pauseIfCompacted() {
@@ -167,8 +156,6 @@ final class ReplicationStream {
         generation++;
         nextIndex = index + 1;
         isAwaitingSnapshot = index < replica.log.getBaseIndex();
-        inflightAppends.clear();
-        inflightBytes = 0;
-        inflightEntries = 0;
+        inflight.removeUpTo(Long.MAX_VALUE);
     }
 }

@@ -11,33 +11,46 @@ public final class FollowerLag {
     private static final long SAMPLE_INTERVAL_NANOS = ServiceLimits.MIN_REFUSAL_LAG_NANOS / 10;
     private static final long MAX_SAMPLE_COUNT = ServiceLimits.MAX_VIEW_LAG_NANOS / SAMPLE_INTERVAL_NANOS;
 
-    private final ArrayDeque<Report> unconfirmedReports = new ArrayDeque<>(2);
+    /** The unconfirmed samples after the oldest. They exist only while the followers lag, so a batch otherwise touches no collection. */
+    private final ArrayDeque<Report> laterReports = new ArrayDeque<>(2);
+
+    private int reportCount;
+    private long oldestIndex;
+    private long oldestSentNanos;
+    private long newestSentNanos;
     private long progressNanos;
 
     private record Report(long index, long sentNanos) {}
 
     public void recordReport(long index, long nowNanos) {
-        Report last = unconfirmedReports.peekLast();
-        if (last == null) {
+        if (reportCount == 0) {
             progressNanos = nowNanos;
-        } else if (nowNanos - last.sentNanos() < SAMPLE_INTERVAL_NANOS
-                || unconfirmedReports.size() >= MAX_SAMPLE_COUNT) {
+            oldestIndex = index;
+            oldestSentNanos = nowNanos;
+        } else if (nowNanos - newestSentNanos < SAMPLE_INTERVAL_NANOS || reportCount >= MAX_SAMPLE_COUNT) {
             return;
+        } else {
+            laterReports.addLast(new Report(index, nowNanos));
         }
-        unconfirmedReports.addLast(new Report(index, nowNanos));
+        reportCount++;
+        newestSentNanos = nowNanos;
     }
 
     public void recordConfirmation(long index, long nowNanos) {
         progressNanos = nowNanos;
-        while (!unconfirmedReports.isEmpty() && unconfirmedReports.getFirst().index() <= index) {
-            unconfirmedReports.removeFirst();
+        while (reportCount > 0 && oldestIndex <= index) {
+            if (--reportCount > 0) {
+                Report next = laterReports.removeFirst();
+                oldestIndex = next.index();
+                oldestSentNanos = next.sentNanos();
+            }
         }
     }
 
     /** Returns 0 if the voters confirm nothing at all: that is a fault, which refusing writes would not cure. */
     public long getLagNanos(long nowNanos) {
-        return unconfirmedReports.isEmpty() || nowNanos - progressNanos >= 2 * ServiceLimits.FULL_REFUSAL_LAG_NANOS
+        return reportCount == 0 || nowNanos - progressNanos >= 2 * ServiceLimits.FULL_REFUSAL_LAG_NANOS
                 ? 0
-                : nowNanos - unconfirmedReports.getFirst().sentNanos();
+                : nowNanos - oldestSentNanos;
     }
 }

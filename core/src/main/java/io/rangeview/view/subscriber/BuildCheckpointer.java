@@ -22,8 +22,8 @@ import java.util.function.Supplier;
 final class BuildCheckpointer {
     private static final long BUILD_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
     /**
-     * Bounds how much a restarted node has to catch up. It counts from the store's last flush of any cause: a second flush soon after the first
-     * would make all retained snapshots obsolete at once. See journal/bugs/stall-after-two-view-flushes.md.
+     * Bounds how much a restarted node has to catch up. A second flush soon after the first would make all retained snapshots obsolete at once. So
+     * it counts from the store's last flush of any cause, and only on shard 0. See journal/bugs/paging/stall-after-two-view-flushes.md.
      */
     private static final long IDLE_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -100,7 +100,7 @@ final class BuildCheckpointer {
             lastFlushNanos = nowNanos;
         }
         boolean isDue = checkpoints.isEmpty()
-                ? nowNanos - lastFlushNanos >= IDLE_FLUSH_INTERVAL_NANOS
+                ? runtime.shardIndex() == 0 && nowNanos - lastFlushNanos >= IDLE_FLUSH_INTERVAL_NANOS
                 : nowNanos - checkpoints.element().startNanos() >= BUILD_FLUSH_INTERVAL_NANOS;
         if (hasNewProgress) {
             List<SegmentGroup> currentGroups = groups.get();
