@@ -9,17 +9,21 @@ import java.util.concurrent.TimeUnit;
  * a half idle one. See journal/design/inline-apply.md.
  */
 final class InlineBudget {
-    private static final long MAX_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    /**
+     * For leaders, whose clients would wait for two more hand-offs. And for all work if the workers share the loop's CPU: they then get only what
+     * would delay heartbeats and reads.
+     */
+    private static final long LONG_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** A worker on the loop's own CPU adds only hand-offs, so it gets only what would delay heartbeats and reads. */
-    private static final long SHARED_CPU_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
+    private static final long SHORT_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final double MIN_CPUS_WITH_WORKERS = 1.5;
 
-    /** The utilizations at which the budget reaches 0. */
+    /** The utilization at which the leaders' budget reaches 0. */
     private static final double MAX_URGENT_UTILIZATION = 0.95;
 
-    private static final double MAX_OTHER_UTILIZATION = 0.8;
+    /** The same for other work. On a busier loop it saves no CPU time, and lengthens each of the six turns that a write waits for. */
+    private static final double MAX_OTHER_UTILIZATION = 0.5;
+
     private static final double UTILIZATION_SPAN = 0.2;
 
     private InlineBudget() {}
@@ -27,10 +31,15 @@ final class InlineBudget {
     /** @param cpuCount the CPUs for the loop and its workers */
     static long computeBudgetNanos(Urgency urgency, double utilization, double cpuCount) {
         if (cpuCount < MIN_CPUS_WITH_WORKERS) {
-            return SHARED_CPU_BUDGET_NANOS;
+            return LONG_BUDGET_NANOS;
         }
-        double maxUtilization = urgency == Urgency.HIGH ? MAX_URGENT_UTILIZATION : MAX_OTHER_UTILIZATION;
-        return (long) (MAX_BUDGET_NANOS
-                * Ramp.computeFraction(utilization, maxUtilization, maxUtilization - UTILIZATION_SPAN));
+        return urgency == Urgency.HIGH
+                ? scaleBudget(LONG_BUDGET_NANOS, utilization, MAX_URGENT_UTILIZATION)
+                : scaleBudget(SHORT_BUDGET_NANOS, utilization, MAX_OTHER_UTILIZATION);
+    }
+
+    private static long scaleBudget(long budgetNanos, double utilization, double maxUtilization) {
+        return (long)
+                (budgetNanos * Ramp.computeFraction(utilization, maxUtilization, maxUtilization - UTILIZATION_SPAN));
     }
 }

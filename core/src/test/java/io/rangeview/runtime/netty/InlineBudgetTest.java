@@ -10,10 +10,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class InlineBudgetTest {
     @ParameterizedTest
     @CsvSource({
-        "LOW, 0.5, 2, 500",
-        "LOW, 0.7, 2, 250",
-        "LOW, 0.8, 2, 0",
-        "HIGH, 0.75, 2, 500",
+        "LOW, 0.3, 2, 500",
+        "LOW, 0.4, 2, 250",
+        "LOW, 0.5, 2, 0",
+        "HIGH, 0.75, 2, 2000",
         "HIGH, 0.95, 2, 0",
         "LOW, 1, 1, 2000"
     })
