@@ -91,12 +91,16 @@ def measure_data_bytes(directory: Path) -> int:
 
 
 def sample_machine(directory: Path) -> dict[str, object]:
-    user, nice, system, _, _, interrupt, soft_interrupt, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, idle, iowait, interrupt, soft_interrupt, steal = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
     return {
         "unix_seconds": time.time(),
         "machine": {
             "busy_seconds": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
             "steal_seconds": steal / TICKS_PER_SECOND,
+            "iowait_seconds": iowait / TICKS_PER_SECOND,
+            "idle_seconds": idle / TICKS_PER_SECOND,
         },
         "disk_used_bytes": measure_data_bytes(directory),
         "nodes": sample_nodes(directory),

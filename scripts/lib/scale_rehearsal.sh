@@ -74,6 +74,7 @@ start_cluster() {
     mkdir "$directory/$machine"
     cp -Rp "$directory/server1/cluster" "$directory/$machine"
   done
+  run_on_server 1 measure-speed
   trap stop_servers EXIT
   run_on_servers "start --node-down-timeout 60s ${*:---memory 640m}" "${all_servers[@]}"
 }
