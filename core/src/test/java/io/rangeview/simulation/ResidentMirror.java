@@ -11,44 +11,58 @@ import java.util.HexFormat;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The real memory layer that a {@link SimulatedStore} runs from its first resident access to its next crash. It gets all writes, and each
- * read must agree with the store's trees. Its seed chooses the page size, the capacity and the times of checkpoints and evictions.
+ * read must agree with the store's trees. It numbers the flushes, and only its tier survives a crash. Its seed chooses the page size, the
+ * capacity, and how many writes a checkpoint takes.
  */
 final class ResidentMirror {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final SplittableRandom random;
     private final Queue<Runnable> checkpointTasks = new ArrayDeque<>();
+    private final SimulatedTier tier;
     private final ResidentStore store;
-    private long nowNanos;
+    private final boolean isSmall;
     private boolean isDiscarded;
 
     /**
-     * @param isSmall whether its memory is so small that it evicts
+     * @param isSmall whether its memory is so small that it evicts, and its checkpoints overlap later writes
      * @param loadExecutor runs the reads of loads, after a delay
+     * @param checkpointExecutor runs the checkpoints of a small mirror that no later write has ended, after a delay
      */
-    ResidentMirror(TreeRecords records, long seed, boolean isSmall, boolean isReadByKey, Executor loadExecutor) {
+    ResidentMirror(
+            TreeRecords records,
+            long seed,
+            boolean isSmall,
+            boolean isReadByKey,
+            Executor loadExecutor,
+            Executor checkpointExecutor) {
+        this.isSmall = isSmall;
         random = new SplittableRandom(seed);
-        Executor liveExecutor = task -> loadExecutor.execute(() -> {
-            if (!isDiscarded) {
-                task.run();
-            }
-        });
+        Executor liveExecutor = task -> loadExecutor.execute(skipIfDiscarded(task));
         int pageBytes = 512 << random.nextInt(5);
         long capacityBytes = isSmall ? (long) pageBytes << (4 + random.nextInt(7)) : 64 << 20;
-        var environment =
-                new ResidentOptions.Environment(() -> nowNanos, checkpointTasks::add, liveExecutor, true, null);
+        var environment = new ResidentOptions.Environment(
+                () -> 0,
+                task -> {
+                    checkpointTasks.add(task);
+                    if (isSmall) {
+                        checkpointExecutor.execute(skipIfDiscarded(task));
+                    }
+                },
+                liveExecutor,
+                true,
+                null);
+        tier = new SimulatedTier(records, liveExecutor);
         store = new ResidentStore(
-                new SimulatedTier(records, liveExecutor),
+                tier,
                 new ResidentOptions(
                         capacityBytes,
                         capacityBytes,
                         Math.max(32 << 10, capacityBytes / 4),
-                        (1 + random.nextInt(50)) * TICK_NANOS,
+                        Long.MAX_VALUE,
                         isReadByKey,
                         pageBytes,
                         environment));
@@ -71,17 +85,25 @@ final class ResidentMirror {
     void write(WriteSet writes) {
         store.write(writes);
         if (random.nextInt(16) == 0) {
-            nowNanos += TICK_NANOS;
+
             store.handleTick();
         }
-        while (!checkpointTasks.isEmpty() && random.nextInt(8) == 0) {
-            checkpointTasks.remove().run();
-        }
+        runCheckpoints();
+    }
+
+    /** Starts a checkpoint, unless one is running. */
+    void requestCheckpoint() {
+        store.requestCheckpoint();
+        runCheckpoints();
+    }
+
+    TreeRecords getDurableRecords() {
+        return tier.getRecords();
     }
 
     /** Gives the tier {@code rows} past the memory layer. Their keys ascend. */
-    void writeInBulk(WriteSet rows) {
-        try (BulkWriter writer = store.openBulkWriter(store.getNextFlushNumber())) {
+    void writeInBulk(WriteSet rows, long precedingFlushNumber) {
+        try (BulkWriter writer = store.openBulkWriter(precedingFlushNumber)) {
             for (int index = 0; index < rows.getOperationCount(); index++) {
                 writer.addRow(rows.copyKey(index), rows.shareValue(index));
             }
@@ -93,9 +115,23 @@ final class ResidentMirror {
         checkEqual(store.get(family, key), expected, "value", key);
     }
 
-    /** Drops the loads that are under way. */
-    void discardLoads() {
+    /** Drops the loads and the checkpoint that are under way. */
+    void discardTasks() {
         isDiscarded = true;
+    }
+
+    private Runnable skipIfDiscarded(Runnable task) {
+        return () -> {
+            if (!isDiscarded) {
+                task.run();
+            }
+        };
+    }
+
+    private void runCheckpoints() {
+        while (!checkpointTasks.isEmpty() && (!isSmall || random.nextInt(8) == 0)) {
+            checkpointTasks.remove().run();
+        }
     }
 
     private static String formatBytes(byte @Nullable [] bytes) {

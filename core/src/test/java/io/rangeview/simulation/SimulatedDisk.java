@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's data directory. A new instance is an empty disk with a new node id; {@link #copy} makes an old disk. */
 public final class SimulatedDisk {
+    /** Several ticks, so that the log can be trimmed during a checkpoint. */
+    private static final long CHECKPOINT_NANOS = 1_500_000_000;
+
     private final Simulator simulator;
     private final long nodeId;
     private final SimulatedStore baseStore;
@@ -44,8 +47,9 @@ public final class SimulatedDisk {
         this.logDirectory = logDirectory;
         Executor loadExecutor =
                 task -> simulator.schedule(simulator.drawDelayNanos(minLatencyNanos, maxLatencyNanos), task);
-        baseStore.configureMirror(true, loadExecutor);
-        viewStore.configureMirror(false, loadExecutor);
+        Executor checkpointExecutor = task -> simulator.schedule(CHECKPOINT_NANOS, task);
+        baseStore.configureMirror(true, loadExecutor, checkpointExecutor);
+        viewStore.configureMirror(false, loadExecutor, checkpointExecutor);
     }
 
     /** Returns an independent disk with the same node id, holding what a power loss now would leave. */

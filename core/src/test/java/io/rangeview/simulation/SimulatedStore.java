@@ -29,17 +29,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store in memory. It flushes by itself after random writes, and {@link #crash} rewinds it to the last flush. Once its resident access is
- * used, it also runs a {@link ResidentMirror}, which decides what is resident.
+ * used, it also runs a {@link ResidentMirror}, which decides what is resident and what is durable.
  */
 public final class SimulatedStore implements Stores {
     private final SplittableRandom random;
     private TreeRecords trees = TreeRecords.EMPTY;
+
+    /** As of the start of the mirror, while there is one. The same holds for {@code completedFlushNumber}. */
     private TreeRecords durableTrees = trees;
+
+    private long completedFlushNumber;
     private TreeRecords measuredTrees = trees;
     private @Nullable ResidentMirror mirror;
     private boolean isMirrorEnabled;
     private boolean isReadByKey = true;
     private Executor loadExecutor = Runnable::run;
+    private Executor checkpointExecutor = Runnable::run;
     private long diskBytes;
     private long compactionBytes;
     private double automaticFlushProbability = 0.01;
@@ -52,7 +57,6 @@ public final class SimulatedStore implements Stores {
     private long flushCount;
     private long requestedKeyCount;
     private Executor loadCallbackExecutor = Runnable::run;
-    private long automaticFlushCount;
     private long readBytes;
     private long writtenBytes;
     private int openHandleCount;
@@ -74,8 +78,11 @@ public final class SimulatedStore implements Stores {
         trees = trees.applyWrites(writes);
         writtenBytes += writes.getByteCount();
         if (random.nextDouble() < automaticFlushProbability) {
-            durableTrees = trees;
-            automaticFlushCount++;
+            if (mirror == null) {
+                flushTrees();
+            } else {
+                mirror.requestCheckpoint();
+            }
         }
         writeListener.accept(writes);
     }
@@ -95,7 +102,7 @@ public final class SimulatedStore implements Stores {
     public BulkWriter openBulkWriter(long precedingFlushNumber) {
         return new WriteSetBulkWriter(new WriteSet(), writes -> {
             if (random.nextBoolean()) {
-                if (!isFlushComplete(precedingFlushNumber)) {
+                if (mirror == null && !isFlushComplete(precedingFlushNumber)) {
                     flush();
                 }
                 WriteSet rows = new WriteSet();
@@ -104,14 +111,14 @@ public final class SimulatedStore implements Stores {
                         rows.put(put.family(), put.key(), put.value());
                     }
                 }
-                durableTrees = durableTrees.applyWrites(rows);
                 if (mirror != null) {
                     rows.sortPuts();
-                    mirror.writeInBulk(rows);
+                    mirror.writeInBulk(rows, precedingFlushNumber - completedFlushNumber);
                     mirror.write(selectOtherWrites(writes));
                     writeTrees(writes);
                     return;
                 }
+                durableTrees = durableTrees.applyWrites(rows);
             }
             write(writes);
         });
@@ -136,10 +143,11 @@ public final class SimulatedStore implements Stores {
         isMirrorEnabled = true;
     }
 
-    /** Sets how the {@link ResidentMirror} caches rows, and what runs its loads. By default they run at once. */
-    void configureMirror(boolean newIsReadByKey, Executor newLoadExecutor) {
+    /** Sets how the {@link ResidentMirror} caches rows, and what runs its loads and checkpoints. By default they run at once. */
+    void configureMirror(boolean newIsReadByKey, Executor newLoadExecutor, Executor newCheckpointExecutor) {
         isReadByKey = newIsReadByKey;
         loadExecutor = newLoadExecutor;
+        checkpointExecutor = newCheckpointExecutor;
     }
 
     @Override
@@ -171,7 +179,11 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public void flush() {
-        durableTrees = trees;
+        if (mirror == null) {
+            flushTrees();
+        } else {
+            mirror.getStore().flush();
+        }
         flushCount++;
     }
 
@@ -183,12 +195,15 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public long getNextFlushNumber() {
-        return Math.min(flushCount + automaticFlushCount, hungFlushNumber) + 1;
+        return Math.min(getStartedFlushNumber(), hungFlushNumber) + 1;
     }
 
     @Override
     public boolean isFlushComplete(long flushNumber) {
-        return flushNumber <= flushCount + automaticFlushCount && flushNumber < hungFlushNumber;
+        return flushNumber < hungFlushNumber
+                && (mirror == null
+                        ? flushNumber <= completedFlushNumber
+                        : mirror.getStore().isFlushComplete(flushNumber - completedFlushNumber));
     }
 
     @Override
@@ -214,14 +229,14 @@ public final class SimulatedStore implements Stores {
     public long estimateOverwriteBytes(byte[] start, byte[] end) {
         var deletions = new WriteSet();
         Arrays.stream(Family.values()).forEach(family -> deletions.deleteRange(family, start, end));
-        return getDiskBytes() - durableTrees.applyWrites(deletions).countBytes();
+        return getDiskBytes() - getDurableRecords().applyWrites(deletions).countBytes();
     }
 
     @Override
     public long getDiskBytes() {
-        if (!measuredTrees.equals(durableTrees)) {
-            measuredTrees = durableTrees;
-            diskBytes = durableTrees.countBytes();
+        if (!measuredTrees.equals(getDurableRecords())) {
+            measuredTrees = getDurableRecords();
+            diskBytes = measuredTrees.countBytes();
         }
         return diskBytes;
     }
@@ -229,7 +244,9 @@ public final class SimulatedStore implements Stores {
     /** Discards everything written since the last flush, except in some ranges that have their own files. */
     public void crash() {
         if (mirror != null) {
-            mirror.discardLoads();
+            durableTrees = getDurableRecords();
+            completedFlushNumber = getStartedFlushNumber();
+            mirror.discardTasks();
             mirror = null;
         }
         for (RangeBounds bounds : rangeFiles.listDedicatedRanges()) {
@@ -247,7 +264,7 @@ public final class SimulatedStore implements Stores {
     public SimulatedStore copy() {
         SimulatedStore copy = new SimulatedStore(random.split());
         copy.trees = trees;
-        copy.durableTrees = durableTrees;
+        copy.durableTrees = getDurableRecords();
         copy.automaticFlushProbability = automaticFlushProbability;
         return copy;
     }
@@ -272,7 +289,7 @@ public final class SimulatedStore implements Stores {
 
     /** Makes the flush numbers show that the latest flush has not ended. */
     public void setLastFlushHung(boolean isHung) {
-        hungFlushNumber = isHung ? flushCount + automaticFlushCount : Long.MAX_VALUE;
+        hungFlushNumber = isHung ? getStartedFlushNumber() : Long.MAX_VALUE;
     }
 
     @Override
@@ -308,6 +325,38 @@ public final class SimulatedStore implements Stores {
         return openHandleCount;
     }
 
+    private void flushTrees() {
+        durableTrees = trees;
+        completedFlushNumber++;
+    }
+
+    private TreeRecords getDurableRecords() {
+        return mirror == null ? durableTrees : mirror.getDurableRecords();
+    }
+
+    private long getStartedFlushNumber() {
+        return completedFlushNumber + (mirror == null ? 0 : mirror.getStore().getNextFlushNumber() - 1);
+    }
+
+    /** Returns the writes that turn the durable records into the current ones. */
+    private WriteSet planUnflushedWrites() {
+        var writes = new WriteSet();
+        var allKeys = new Scan(new byte[0], RangeBounds.getEndOfKeys(), false, true);
+        for (Family family : Family.values()) {
+            for (StoreIterator records = durableTrees.openIterator(family, allKeys); records.next(); ) {
+                if (trees.findValue(family, records.getKey()) == null) {
+                    writes.delete(family, records.getKey());
+                }
+            }
+            for (StoreIterator records = trees.openIterator(family, allKeys); records.next(); ) {
+                if (!Arrays.equals(records.getValue(), durableTrees.findValue(family, records.getKey()))) {
+                    writes.put(family, records.getKey(), records.getValue());
+                }
+            }
+        }
+        return writes;
+    }
+
     private static WriteSet selectOtherWrites(WriteSet writes) {
         var otherWrites = new WriteSet();
         for (WriteSet.Operation operation : writes.getOperations()) {
@@ -331,7 +380,15 @@ public final class SimulatedStore implements Stores {
     private ResidentMirror startMirror() {
         if (mirror == null) {
             mirror = new ResidentMirror(
-                    trees, writtenBytes * 31 + readBytes, isMirrorEnabled, isReadByKey, loadExecutor);
+                    durableTrees,
+                    writtenBytes * 31 + readBytes,
+                    isMirrorEnabled,
+                    isReadByKey,
+                    loadExecutor,
+                    checkpointExecutor);
+            if (!trees.equals(durableTrees)) {
+                mirror.getStore().write(planUnflushedWrites());
+            }
         }
         return mirror;
     }

@@ -46,7 +46,11 @@ public final class SimulatedTier implements DiskTier {
 
     /** Returns the tier that a restart after a crash now would find. */
     public SimulatedTier reopenTier() {
-        return new SimulatedTier(lastCommit.records(), readExecutor);
+        return new SimulatedTier(getRecords(), readExecutor);
+    }
+
+    TreeRecords getRecords() {
+        return lastCommit.records();
     }
 
     @Override
