@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 /** Zeroed native memory whose pages become resident at their first use, whereas an {@link Arena} touches all that it allocates. */
 public final class NativeRegion implements AutoCloseable {
     private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
 
     /** A multiple of the page sizes of x86-64 and ARM64. */
     private static final long PAGE_BYTES = 64 << 10;
@@ -43,15 +44,13 @@ public final class NativeRegion implements AutoCloseable {
 
     /** Returns the whole pages from {@code offset} on to the operating system. Their content is lost, and they stay usable. */
     public void releasePagesFrom(long offset) {
-        long start = Math.ceilDiv(memory.address() + offset, PAGE_BYTES) * PAGE_BYTES;
-        long end = (memory.address() + memory.byteSize()) / PAGE_BYTES * PAGE_BYTES;
-        if (start < end) {
-            callFunction(
-                    "madvise",
-                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
-                    start,
-                    end - start,
-                    MADV_DONTNEED);
+        advisePages(offset, MADV_DONTNEED);
+    }
+
+    /** Asks Linux for transparent huge pages, which glibc does only for its largest allocations and its main arena. */
+    public void requestHugePages() {
+        if (OperatingSystem.isLinux()) {
+            advisePages(0, MADV_HUGEPAGE);
         }
     }
 
@@ -65,6 +64,19 @@ public final class NativeRegion implements AutoCloseable {
     @Override
     public void close() {
         arena.close();
+    }
+
+    private void advisePages(long offset, int advice) {
+        long start = Math.ceilDiv(memory.address() + offset, PAGE_BYTES) * PAGE_BYTES;
+        long end = (memory.address() + memory.byteSize()) / PAGE_BYTES * PAGE_BYTES;
+        if (start < end) {
+            callFunction(
+                    "madvise",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+                    start,
+                    end - start,
+                    advice);
+        }
     }
 
     private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {

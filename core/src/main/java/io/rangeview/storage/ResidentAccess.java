@@ -24,6 +24,9 @@ public interface ResidentAccess {
     /** Appends the value of {@code key} to {@code value} if the result is {@link Lookup#FOUND}. */
     Lookup findRecord(Family family, ByteSlice key, ByteWriter value);
 
+    /** Makes the next {@link #findRecord} of these keys of {@link Family#ROWS} faster, by overlapping their misses of the processor's cache. */
+    default void prefetchRows(KeyBatch keys) {}
+
     /** Returns whether {@link #write} may be called for one batch. Apply asks before it changes any state. */
     boolean hasRoomForBatch();
 

@@ -45,6 +45,11 @@ public interface StoreIterator extends AutoCloseable {
         return borrowValue();
     }
 
+    /** Returns how many of the records so far were not in memory. */
+    default long getDiskRecordCount() {
+        return 0;
+    }
+
     @Override
     void close();
 }

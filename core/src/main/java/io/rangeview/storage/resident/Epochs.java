@@ -10,9 +10,12 @@ import io.rangeview.storage.resident.StoreState.TierState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Orders the writes, snapshots and checkpoints of a store, and publishes its {@link StoreState}. Thread-safe.
@@ -29,12 +32,19 @@ final class Epochs {
 
     private static final long FREE_SLOT = 0;
 
+    /** Covers the rest of a short batch on another core. */
+    private static final int MAX_SPIN_COUNT = 100;
+
+    /** A waiter notices a failed store after this. */
+    private static final long MAX_PARK_NANOS = 10_000_000;
+
     /** A snapshot's pin, and its reference to the tier. */
     record PinnedTier(Pin pin, TierSnapshot tier) {}
 
     private final StoreHealth health;
     private final AtomicLongArray slots = new AtomicLongArray((SLOT_COUNT + 1) * SLOT_STRIDE);
     private final AtomicInteger usedSlotCount = new AtomicInteger();
+    private final Queue<Thread> waitingThreads = new ConcurrentLinkedQueue<>();
     private volatile StoreState state;
 
     /** The tier's snapshots include {@code tierEpoch}. */
@@ -79,7 +89,10 @@ final class Epochs {
     }
 
     void releaseSlot(int slotIndex) {
-        slots.setRelease(getOffset(slotIndex), FREE_SLOT);
+        slots.set(getOffset(slotIndex), FREE_SLOT);
+        if (!waitingThreads.isEmpty()) {
+            waitingThreads.forEach(LockSupport::unpark);
+        }
     }
 
     /** Returns whether all writes up to {@code epoch}, which is no longer current, have ended. */
@@ -93,9 +106,17 @@ final class Epochs {
         return true;
     }
 
+    /** The writer may be waiting for this thread's core, so the thread soon parks. */
     void waitForWrites(long epoch) {
-        for (int attempt = 0; !haveWritesEnded(epoch); attempt++) {
-            health.backOff(attempt);
+        for (int spinCount = 0; spinCount < MAX_SPIN_COUNT && !haveWritesEnded(epoch); spinCount++) {
+            Thread.onSpinWait();
+        }
+        if (!haveWritesEnded(epoch)) {
+            waitingThreads.add(Thread.currentThread());
+            while (!haveWritesEnded(epoch) && health.isUsable()) {
+                LockSupport.parkNanos(MAX_PARK_NANOS);
+            }
+            waitingThreads.remove(Thread.currentThread());
         }
         health.checkUsable();
     }

@@ -8,6 +8,7 @@ import io.rangeview.storage.resident.StoreState.Bypass;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees memory. Thread-safe.
@@ -21,6 +22,10 @@ final class Evictor {
     private static final int MAX_COLD_USE_COUNT = 1;
 
     private static final int MIN_COMPRESSED_BYTES = 64;
+
+    /** The hand moves slowly over rows that are read by scans, so a second one packs the leaves that splits have left half empty. */
+    private static final int PACKED_LEAVES_PER_STEP = 8;
+
     private static final int MIN_STEPS_PER_GROWTH = 4;
 
     /** A step may free only a tenth of a page. */
@@ -36,9 +41,7 @@ final class Evictor {
     private volatile long lastEvictionFlushNumber = -1;
     private int handTreeIndex;
     private byte[] handKey = RecordFormat.NO_BYTES;
-
-    /** Whether the leaf before the hand ends in a known gap. */
-    private boolean followsKnownGap;
+    private byte[] packingKey = RecordFormat.NO_BYTES;
 
     /** No leaf has garbage of this epoch or an older one. Only the checkpoints use it. */
     private long sweptEpoch;
@@ -272,6 +275,10 @@ final class Evictor {
         StoreState state = memory.getState();
         leaf.foldUseMask();
         leaf.replacedRowCount = 0;
+        // A scan that misses one key reads the disk, so evicting only the unused rows would make their neighbours
+        // worthless.
+        int maxEvictedUseCount = tree.getPolicy() == CachePolicy.BY_SCAN ? Tags.MAX_USE_COUNT : 0;
+        int previousBytes = leaf.getUsedBytes();
         for (int index = 0; index < leaf.getRecordCount(); index++) {
             long tag = leaf.getTag(index);
             int useCount = Tags.getUseCount(tag);
@@ -279,25 +286,26 @@ final class Evictor {
             boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
             boolean isEvicted = isGarbage(tree, leaf, index)
                     ? tryEvictRecord(tree, leaf, index, state, useCount > 0)
-                    : useCount == 0
-                            && !hasShrunk
-                            && !splitsInterval(tree, leaf, index)
-                            && evictUnusedRecord(tree, leaf, index, state);
+                    : useCount <= maxEvictedUseCount && !hasShrunk && evictUnusedRecord(tree, leaf, index, state);
             index -= isEvicted ? 1 : 0;
         }
-        followsKnownGap = leaf.hasGapBefore(leaf.getRecordCount());
+
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
+        boolean packsOthers = tree.getPolicy() == CachePolicy.BY_SCAN && leaf.getUsedBytes() < previousBytes / 2;
         leaf.unlatch();
-        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
-        tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
+        packLeaf(tree, lowKey);
+        for (int count = 0; count < PACKED_LEAVES_PER_STEP && packsOthers; count++) {
+            packingKey = Objects.requireNonNullElse(packLeaf(tree, packingKey), RecordFormat.NO_BYTES);
+        }
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }
 
-    /** A scan that misses one key reads the disk. So a cached interval is evicted from its start, and not from within. */
-    private boolean splitsInterval(LeafTree tree, Leaf leaf, int index) {
-        return tree.getPolicy() == CachePolicy.BY_SCAN && leaf.hasGapBefore(index) && (index > 0 || followsKnownGap);
+    /** Moves records of the leaf at {@code lowKey} to its left neighbour if that is not full, and returns the next boundary, if any. */
+    private byte @Nullable [] packLeaf(LeafTree tree, byte[] lowKey) {
+        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
+        return tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
     }
 
     /** Compresses a clean row that is read by key, and returns whether it has shrunk. */

@@ -31,6 +31,7 @@ final class Leaf extends LeafLatch {
     private static final int MAX_PREFETCHED_SLOTS = 40;
     private static final int MAX_PREFETCHED_BYTES = 512;
     private static final int TYPICAL_KEY_END = 40;
+    private static final int MAX_HINT_SHIFT = 3;
 
     private final LeafTree tree;
     private long address;
@@ -71,8 +72,8 @@ final class Leaf extends LeafLatch {
         if (lowKey != newLowKey || highKey != newHighKey) {
             lowKey = newLowKey;
             highKey = newHighKey;
-            prefixLength = newHighKey == null ? 0 : Math.max(0, Arrays.mismatch(newLowKey, newHighKey));
         }
+        prefixLength = newHighKey == null ? 0 : Math.max(0, Arrays.mismatch(newLowKey, newHighKey));
     }
 
     /** Lets {@link PageAllocator#findLeaf} find this leaf. */
@@ -107,6 +108,7 @@ final class Leaf extends LeafLatch {
                 copy.address + firstRecordOffset,
                 copy.firstRecordOffset - firstRecordOffset);
         copy.recordCount = recordCount;
+        copy.prefixLength = prefixLength;
         copy.hasLeadingGap = hasLeadingGap;
         copy.gapEpoch = gapEpoch;
         copy.maxEpoch = maxEpoch;
@@ -143,6 +145,14 @@ final class Leaf extends LeafLatch {
         }
     }
 
+    /** Keeps the first {@code keptCount} records, which are below {@code newHighKey}. Only a compaction frees the others' bytes, and lengthens the prefix. */
+    void truncateRecords(int keptCount, byte[] newHighKey) {
+        for (; recordCount > keptCount; recordCount--) {
+            usedBytes -= SLOT_BYTES + getCapacity(recordCount - 1);
+        }
+        highKey = newHighKey;
+    }
+
     boolean containsKey(ByteSlice key) {
         byte[] high = highKey;
         return compareBound(lowKey, key) <= 0 && (high == null || compareBound(high, key) > 0);
@@ -152,6 +162,70 @@ final class Leaf extends LeafLatch {
     boolean containsPredecessor(ByteSlice key) {
         byte[] high = highKey;
         return compareBound(lowKey, key) < 0 && (high == null || compareBound(high, key) >= 0);
+    }
+
+    /** Returns whether the leaf, which may have come through a data race, belongs to {@code expectedTree} and is not latched. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isReadableIn(LeafTree expectedTree) {
+        return tryStartRead() != NO_STAMP && tree == expectedTree;
+    }
+
+    /** Returns whether the record at {@code index} has {@code key}, which the leaf need not contain. */
+    boolean hasKeyAt(int index, ByteSlice key) {
+        return index < recordCount && RecordFormat.compareKey(getRecordAddress(index), key, 0, tree.getOverflow()) == 0;
+    }
+
+    /** Returns the index of {@code key} if its record is still at the offset of {@code hint}, or else -1. */
+    int findHintedSlot(long hint, ByteSlice key) {
+        int offset = SlotHints.getRecordOffset(hint);
+        int index = SlotHints.getSlotIndex(hint);
+        int count = recordCount;
+        if (index >= count || getRecordOffset(index) != offset) {
+            // Inserts and evictions shift the slots, mostly by one.
+            int hintedIndex = index;
+            index = count;
+            for (int nearIndex = Math.max(0, hintedIndex - MAX_HINT_SHIFT);
+                    nearIndex < Math.min(count, hintedIndex + MAX_HINT_SHIFT + 1);
+                    nearIndex++) {
+                index = getRecordOffset(nearIndex) == offset ? nearIndex : index;
+            }
+        }
+        return hasKeyAt(index, key) ? index : -1;
+    }
+
+    /** As {@link #findKey}, if {@code key} probably follows the last inserted one. */
+    int findAppendedKey(ByteSlice key) {
+        int index = lastInsertIndex + 1;
+        return index > 0
+                        && index <= recordCount
+                        && compareKey(index - 1, key) < 0
+                        && (index == recordCount || compareKey(index, key) > 0)
+                ? ~index
+                : findKey(key);
+    }
+
+    /** The fields may span two cache lines. */
+    long prefetchFields() {
+        return address + (nextLeaf == null ? 0 : 1) + useMask;
+    }
+
+    long prefetchBounds() {
+        byte[] high = highKey;
+        return (long) lowKey.length + (high == null ? 0 : high.length);
+    }
+
+    /** Loads what a scan reads first, and the fields of the next leaf. */
+    long prefetchForScan(boolean readsSlots) {
+        Leaf next = nextLeaf;
+        return prefetchBounds()
+                + (next == null ? 0 : next.prefetchFields())
+                + (readsSlots ? prefetchBytes(0, recordCount * SLOT_BYTES) : 0);
+    }
+
+    /** Loads the bytes that an inserted record of {@code recordBytes} would take. */
+    long prefetchFreeBytes(int recordBytes) {
+        int endOffset = firstRecordOffset;
+        return prefetchBytes(Math.max(0, endOffset - recordBytes), Math.min(endOffset, recordBytes));
     }
 
     /** Returns the index of {@code key}, or the complement of the index at which it belongs. The leaf must contain that key. */

@@ -121,6 +121,9 @@ final class LeafCursor extends BatchCursor {
                     nextLeaf != null ? nextLeaf : tree.getDirectory().findLeaf(isReversed ? end : start, !isReversed);
             nextLeaf = null;
             long stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
+            if (leaf != null && stamp != LeafLatch.NO_STAMP) {
+                Prefetch.keepLoads(leaf.prefetchForScan(readsRecords(leaf, leafView)));
+            }
             if (leaf != null
                     && stamp != LeafLatch.NO_STAMP
                     && (isReversed ? leaf.containsPredecessor(end) : leaf.containsKey(start))) {
@@ -144,7 +147,7 @@ final class LeafCursor extends BatchCursor {
     private void selectRecords(Leaf leaf, ReadView leafView) {
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
-        boolean containsStart = Leaf.compareBound(lowKey, start) <= 0;
+        boolean containsStart = Leaf.compareBound(lowKey, start) < 0;
         boolean containsEnd = highKey == null || Leaf.compareBound(highKey, end) > 0;
         batchStart = containsStart ? start.getArray() : lowKey;
         batchEnd = highKey == null || containsEnd ? end.getArray() : highKey;
@@ -153,10 +156,13 @@ final class LeafCursor extends BatchCursor {
         resolvedRecords = null;
         hasIndirectRecord = false;
         knownGaps[0] = false;
-        if (!leafView.isCaching() && leaf.getMaxEpoch() <= leafView.includedEpoch()) {
+        if (!readsRecords(leaf, leafView)) {
             return;
         }
-        int startPosition = containsStart ? leaf.findKey(start) : ~0;
+        // No gap precedes a record at the low key.
+        int startPosition = containsStart
+                ? leaf.findKey(start)
+                : leafView.isCaching() && !leaf.hasGapBefore(0) && leaf.hasKeyAt(0, new ByteSlice(lowKey)) ? 0 : ~0;
         int startIndex = startPosition < 0 ? ~startPosition : startPosition;
         int endIndex = containsEnd ? leaf.findLowerBound(end) : leaf.getRecordCount();
         ensureCapacity(endIndex - startIndex);
@@ -200,6 +206,10 @@ final class LeafCursor extends BatchCursor {
         // The records beside the scan hold its outer gaps.
         firstUsedSlot = Math.max(0, startIndex - 1);
         usedSlotCount = hasUsedGap ? Math.max(0, endIndex + 1 - firstUsedSlot) : 0;
+    }
+
+    private static boolean readsRecords(Leaf leaf, ReadView leafView) {
+        return leafView.isCaching() || leaf.getMaxEpoch() > leafView.includedEpoch();
     }
 
     private void addRecord(Leaf leaf, int slotIndex, long tag, boolean isKnownBefore) {

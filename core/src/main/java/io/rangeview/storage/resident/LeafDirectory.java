@@ -18,7 +18,10 @@ final class LeafDirectory extends LeafLatch {
     /** Its first key is the lowest one of its subtree. A head is the 63 bits of a key after the prefix that all of its keys share. */
     static final class Node {
         final long[] heads = new long[NODE_CAPACITY];
-        final @Nullable Object[] children = new Object[NODE_CAPACITY];
+
+        /** It is a {@code Leaf[]} or a {@code Node[]}, so that a search need not load a child to check its class. */
+        final @Nullable Object[] children;
+
         final byte[][] keys = new byte[NODE_CAPACITY][];
         byte[] prefix = RecordFormat.NO_BYTES;
         int childCount;
@@ -28,6 +31,7 @@ final class LeafDirectory extends LeafLatch {
 
         Node(int height) {
             this.height = height;
+            this.children = height == 0 ? new Leaf[NODE_CAPACITY] : new Node[NODE_CAPACITY];
         }
 
         /** Returns the last index whose key is below {@code key}, or equal if {@code isInclusive}. It returns 0 if there is none. */
@@ -36,8 +40,13 @@ final class LeafDirectory extends LeafLatch {
         }
 
         @Nullable
-        Object getChild(int index) {
-            return children[index];
+        Node findNode(int index) {
+            return children instanceof Node[] nodes ? nodes[index] : null;
+        }
+
+        @Nullable
+        Leaf findLeaf(int index) {
+            return children instanceof Leaf[] leaves ? leaves[index] : null;
         }
 
         long prefetchEntries() {
@@ -186,17 +195,20 @@ final class LeafDirectory extends LeafLatch {
         Prefetch.keepLoads(node.prefetchEntries());
         int candidates = node.findCandidates(key);
         Prefetch.keepLoads(node.prefetchCandidates(candidates));
-        return (Leaf) node.children[node.selectChild(candidates, key, isInclusive)];
+        return node.findLeaf(node.selectChild(candidates, key, isInclusive));
     }
 
     /** Returns the parent of the leaf that {@link #findLeaf} would, without reading it. */
-    @Nullable
-    Node findLowestNode(ByteSlice key, boolean isInclusive) {
+    private @Nullable Node findLowestNode(ByteSlice key, boolean isInclusive) {
         Node node = root;
         for (int height = node.height; height > 0 && node != null; height--) {
-            node = (Node) node.children[node.findChild(key, isInclusive)];
+            node = node.findNode(node.findChild(key, isInclusive));
         }
         return node;
+    }
+
+    Node getRoot() {
+        return root;
     }
 
     void addLeaf(Leaf leaf) {

@@ -40,12 +40,22 @@ final class LeafTree {
     private final int maxInlineKeyBytes;
     private final OverflowPages overflow;
     private final VersionLog versions;
+    private final SlotHints hints;
+    private final PageAllocator allocator;
 
     LeafTree(
-            Family family, CachePolicy policy, PagePool pool, Epochs epochs, StoreHealth health, long checkpointBytes) {
+            Family family,
+            CachePolicy policy,
+            PagePool pool,
+            SlotHints hints,
+            Epochs epochs,
+            StoreHealth health,
+            long checkpointBytes) {
         this.family = family;
         this.policy = policy;
         this.pool = pool;
+        this.allocator = pool.getAllocator();
+        this.hints = hints;
         this.health = health;
         // Any two records fit into a page, so a leaf without room can be split.
         this.maxInlineBytes = pool.getPageBytes() / 2 - Leaf.SLOT_BYTES - RecordFormat.HEADER_BYTES - SPARE_BYTES;
@@ -68,6 +78,37 @@ final class LeafTree {
 
     VersionLog getVersions() {
         return versions;
+    }
+
+    SlotHints getHints() {
+        return hints;
+    }
+
+    /** The keys of the change log that share their first 8 bytes ascend, so they share the hint of the last one. */
+    long computeHintHash(ByteSlice key) {
+        return family == Family.CHANGE_LOG
+                ? RecordFormat.hashKey(key, Math.min(key.getLength(), Long.BYTES))
+                : RecordFormat.hashKey(key, key.getLength());
+    }
+
+    /** Returns the leaf of the page in {@code hint}, which may belong to another tree. It does not read that leaf. */
+    @Nullable
+    Leaf findHintedLeaf(long hint) {
+        int pageIndex = SlotHints.getPageIndex(hint);
+        return hint != SlotHints.NO_HINT && allocator.isValidPage(pageIndex) ? allocator.findLeaf(pageIndex) : null;
+    }
+
+    /** Loads the slot of {@code hint}, and {@code recordBytes} of its record.  A change log record is not overwritten. */
+    long prefetchHintedRecord(long hint, int recordBytes) {
+        int pageIndex = SlotHints.getPageIndex(hint);
+        if (hint == SlotHints.NO_HINT || !allocator.isValidPage(pageIndex)) {
+            return 0;
+        }
+        long address = allocator.getAddress(pageIndex);
+        int offset = SlotHints.getRecordOffset(hint) & (pool.getPageBytes() - 1);
+        int byteCount = Math.min(family == Family.CHANGE_LOG ? 0 : recordBytes, pool.getPageBytes() - offset);
+        return NativeMemory.getByte(address + Math.min(offset, SlotHints.getSlotIndex(hint) * Leaf.SLOT_BYTES))
+                + Prefetch.loadLines(address + offset, byteCount);
     }
 
     Family getFamily() {
@@ -106,7 +147,7 @@ final class LeafTree {
     }
 
     /** Latches {@code leaf}, which a search of the directory has found after {@code directoryStamp}, if it is the right one and free. */
-    boolean tryLatchLeaf(Leaf leaf, long directoryStamp, ByteSlice key, boolean isInclusive) {
+    private boolean tryLatchLeaf(Leaf leaf, long directoryStamp, ByteSlice key, boolean isInclusive) {
         if (!leaf.tryLatch()) {
             return false;
         }
@@ -163,35 +204,39 @@ final class LeafTree {
             splitIndex = Math.clamp(countFittingRecords(leaf, leaf.getUsedBytes() / 2), 1, recordCount - 1);
             separator = createSeparator(leaf.getKey(splitIndex - 1), leaf.getKey(splitIndex));
         }
-        Leaf source = leaf.copyLeaf();
-        var right = new Leaf(this, separator, source.getHighKey());
+        leaf.foldUseMask();
+        var right = new Leaf(this, separator, leaf.getHighKey());
         right.registerPage();
-        right.setGapBefore(0, source.hasGapBefore(splitIndex));
-        right.appendRecords(source, splitIndex, recordCount);
+        right.setGapBefore(0, leaf.hasGapBefore(splitIndex));
+        right.appendRecords(leaf, splitIndex, recordCount);
         right.nextLeaf = leaf.nextLeaf;
         right.lastInsertIndex = -1;
-        leaf.clearRecords(source.getLowKey(), separator);
-        leaf.appendRecords(source, 0, splitIndex);
+
+        leaf.truncateRecords(splitIndex, separator);
+        // A full leaf of the change log is neither written nor searched again.
+        if (family != Family.CHANGE_LOG || splitIndex < recordCount) {
+            compactLeaf(leaf);
+        }
         leaf.nextLeaf = right;
         waitForLatch(directory);
         directory.addLeaf(right);
         directory.unlatch();
         right.unlatch();
-        source.freePage();
     }
 
     /**
      * Moves records over the leaf boundary at or above {@code boundary} to the left, if that leaf has at most {@code maxLeftBytes} and then at
      * most {@code targetBytes}. A right leaf that would become empty is removed. The caller holds no latch.
+     *
+     * @return the next boundary to visit, or null after the last
      */
-    void repackLeaves(byte[] boundary, int maxLeftBytes, int targetBytes) {
-        if (boundary.length == 0) {
-            return;
-        }
-        Leaf left = latchLeaf(new ByteSlice(boundary), false);
-        Leaf right = left.nextLeaf;
+    byte @Nullable [] repackLeaves(byte[] boundary, int maxLeftBytes, int targetBytes) {
+        Leaf left = latchLeaf(new ByteSlice(boundary), boundary.length == 0);
+        Leaf right = boundary.length == 0 ? null : left.nextLeaf;
+        byte[] nextBoundary = left.getHighKey();
         if (right != null) {
             waitForLatch(right);
+            nextBoundary = right.getHighKey();
             int movedCount = countFittingRecords(right, targetBytes - left.getUsedBytes());
             if (movedCount == right.getRecordCount()) {
                 moveRecords(left, right, movedCount, right.getHighKey());
@@ -206,6 +251,7 @@ final class LeafTree {
             }
         }
         left.unlatch();
+        return nextBoundary;
     }
 
     /** Releases the latch of {@code right}. */
@@ -213,6 +259,7 @@ final class LeafTree {
         Leaf leftSource = left.copyLeaf();
         Leaf rightSource = right.copyLeaf();
         int leftCount = leftSource.getRecordCount();
+
         left.clearRecords(leftSource.getLowKey(), newBoundary);
         left.appendRecords(leftSource, 0, leftCount);
         left.setGapBefore(leftCount, leftSource.hasGapBefore(leftCount) && rightSource.hasGapBefore(0));

@@ -43,7 +43,12 @@ final class LoadInstaller {
         if (tree.getPolicy() != CachePolicy.NONE) {
             ByteSlice valueSlice = value == null ? NO_VALUE : new ByteSlice(value);
             memory.changeLeaves(() -> {
-                insertRecord(source, tree, key, valueSlice, value == null ? Tags.DELETION : 0, 0);
+                insertRecord(
+                        source,
+                        GroupSearch.Probe.followHint(tree, key),
+                        valueSlice,
+                        value == null ? Tags.DELETION : 0,
+                        0);
                 evictor.evictAfterGrowth(key.getLength() + valueSlice.getLength());
             });
         }
@@ -59,15 +64,22 @@ final class LoadInstaller {
         var loadedKeys = new LoadedKeys(rows, isReversed);
         memory.changeLeaves(() -> {
             var value = new ByteSlice();
+            var probe = GroupSearch.Probe.followHint(tree, new ByteSlice(keys.start()));
             for (int index = 0; index < loadedKeys.getCount(); index++) {
                 rows.getValue(loadedKeys.getOperationIndex(index), value);
-                insertRecord(source, tree, loadedKeys.getKey(index), value, 0, 1);
+                probe = probe.continueWith(loadedKeys.getKey(index));
+                insertRecord(source, probe, value, 0, 1);
             }
             if (!loadedKeys.hasKeyAt(0, keys.start())) {
-                insertRecord(source, tree, new ByteSlice(keys.start()), NO_VALUE, Tags.DELETION, 1);
+                insertRecord(source, probe.continueWith(new ByteSlice(keys.start())), NO_VALUE, Tags.DELETION, 1);
             }
             if (!loadedKeys.hasKeyAt(loadedKeys.getCount() - 1, keys.end())) {
-                insertRecord(source, tree, new ByteSlice(keys.end()), NO_VALUE, Tags.DELETION | Tags.BOUNDARY, 1);
+                insertRecord(
+                        source,
+                        probe.continueWith(new ByteSlice(keys.end())),
+                        NO_VALUE,
+                        Tags.DELETION | Tags.BOUNDARY,
+                        1);
             }
             // No key lies between a key and its successor, at which a continued scan starts.
             byte[] start = keys.start();
@@ -86,8 +98,9 @@ final class LoadInstaller {
         });
     }
 
-    private void insertRecord(
-            LoadSource source, LeafTree tree, ByteSlice key, ByteSlice value, int flags, int useCount) {
+    private void insertRecord(LoadSource source, GroupSearch.Probe probe, ByteSlice value, int flags, int useCount) {
+        LeafTree tree = probe.tree;
+        ByteSlice key = probe.key;
         boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
         if (isExternal && key.getLength() + value.getLength() > memory.maxCachedRecordBytes()) {
             return;
@@ -96,9 +109,9 @@ final class LoadInstaller {
         ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, value) : value;
         long header = RecordFormat.createHeader(storedKey, storedValue);
         while (true) {
-            Leaf leaf = tree.latchLeaf(key);
+            Leaf leaf = probe.latchLeaf();
             StoreState state = memory.getState();
-            int index = leaf.findKey(key);
+            int index = probe.getPosition();
             boolean isKnown = index < 0
                     ? leaf.hasGapBefore(~index)
                     : !Tags.hasFlag(leaf.getTag(index), Tags.BOUNDARY) || Tags.hasFlag(flags, Tags.BOUNDARY);
@@ -123,6 +136,9 @@ final class LoadInstaller {
                 int storedFlags = flags | gapFlag | Tags.CACHED | (isExternal ? Tags.EXTERNAL : 0);
                 leaf.setTag(index, Tags.createTag(source.epoch(), storedFlags, useCount));
                 leaf.writeRecord(index, storedKey, storedValue, header, 0);
+                if (tree.getPolicy() == CachePolicy.BY_KEY) {
+                    probe.updateHint(leaf, index);
+                }
                 leaf.unlatch();
                 return;
             }

@@ -58,6 +58,7 @@ final class MergingIterator implements ResidentIterator {
     private int knownGapCount;
     private long recordCount;
     private long cachedRecordCount;
+    private long tierRecordCount;
     private long recordedBytes;
 
     /** Takes over a reference of {@code layers}. */
@@ -143,6 +144,11 @@ final class MergingIterator implements ResidentIterator {
     }
 
     @Override
+    public long getDiskRecordCount() {
+        return tierRecordCount;
+    }
+
+    @Override
     public @Nullable Scan findRemainingScan() {
         return remainingScan;
     }
@@ -197,6 +203,7 @@ final class MergingIterator implements ResidentIterator {
         tierKey = key;
         position = Position.TIER_RECORD;
         recordCount++;
+        tierRecordCount++;
         return true;
     }
 

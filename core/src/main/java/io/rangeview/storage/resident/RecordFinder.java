@@ -15,6 +15,8 @@ final class RecordFinder {
         UNKNOWN
     }
 
+    static final int TYPICAL_RECORD_BYTES = 384;
+
     private RecordFinder() {}
 
     /** Makes {@code value} refer to the value of {@code key}, which is copied to {@code buffer} if it fits. A null {@code value} copies nothing. */
@@ -26,20 +28,49 @@ final class RecordFinder {
             byte[] buffer,
             @Nullable ByteSlice value) {
         memory.health().checkUsable();
+        long hash = tree.computeHintHash(key);
+        long hint = tree.getHints().findHint(hash);
+        Leaf leaf = tree.findHintedLeaf(hint);
+        long stamp = LeafLatch.NO_STAMP;
+        if (leaf != null) {
+            long sum = leaf.prefetchFields() + tree.prefetchHintedRecord(hint, TYPICAL_RECORD_BYTES);
+            Prefetch.keepLoads(sum);
+            stamp = leaf.isReadableIn(tree) ? leaf.tryStartRead() : stamp;
+        }
+        if (leaf != null && stamp != LeafLatch.NO_STAMP) {
+            int index = leaf.findHintedSlot(hint, key);
+            if (index >= 0 || leaf.containsKey(key)) {
+                index = index >= 0 ? index : leaf.findKey(key);
+                Outcome outcome = tryReadLeaf(memory, leaf, stamp, index, key, view, buffer, value);
+                if (outcome != null) {
+                    updateHint(hash, hint, leaf, index);
+                    return outcome;
+                }
+            }
+        }
         LeafDirectory directory = tree.getDirectory();
         for (int attempt = 0; ; attempt++) {
             long directoryStamp = directory.tryStartRead();
-            Leaf leaf = directory.findLeaf(key, true);
-            long stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
+            leaf = directory.findLeaf(key, true);
+            stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
             if (leaf != null
                     && stamp != LeafLatch.NO_STAMP
                     && (directory.validateRead(directoryStamp) || leaf.containsKey(key))) {
-                Outcome outcome = tryReadLeaf(memory, leaf, stamp, key, view, buffer, value);
+                int index = leaf.findKey(key);
+                Outcome outcome = tryReadLeaf(memory, leaf, stamp, index, key, view, buffer, value);
                 if (outcome != null) {
+                    updateHint(hash, hint, leaf, index);
                     return outcome;
                 }
             }
             memory.health().backOff(attempt);
+        }
+    }
+
+    /** The hint of a missing key leads its load or its insert to the leaf. The hint of a change log belongs to its writer. */
+    private static void updateHint(long hash, long hint, Leaf leaf, int position) {
+        if (leaf.getTree().getPolicy() != LeafTree.CachePolicy.NONE) {
+            leaf.getTree().getHints().updateHint(hash, hint, leaf, Math.max(0, position));
         }
     }
 
@@ -53,16 +84,16 @@ final class RecordFinder {
                 "an unflushed record of epoch " + Tags.getEpoch(tag) + " has a checksum mismatch in memory");
     }
 
-    /** Returns null if the leaf has changed since {@code stamp}. */
+    /** Returns null if the leaf has changed since {@code stamp}. {@code index} is the result of {@link Leaf#findKey}. */
     private static @Nullable Outcome tryReadLeaf(
             ResidentMemory memory,
             Leaf leaf,
             long stamp,
+            int index,
             ByteSlice key,
             ReadView view,
             byte[] buffer,
             @Nullable ByteSlice value) {
-        int index = leaf.findKey(key);
         if (index < 0) {
             boolean isAbsent = view.usesGaps(leaf) && leaf.hasGapBefore(~index);
             return !leaf.validateRead(stamp) ? null : isAbsent ? Outcome.ABSENT : Outcome.UNKNOWN;

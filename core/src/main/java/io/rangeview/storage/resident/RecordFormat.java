@@ -29,8 +29,8 @@ final class RecordFormat {
 
     private RecordFormat() {}
 
-    static long hashKey(ByteSlice key) {
-        return KEY_HASHER.hashBytesToLong(key.getArray(), key.getOffset(), key.getLength());
+    static long hashKey(ByteSlice key, int prefixLength) {
+        return KEY_HASHER.hashBytesToLong(key.getArray(), key.getOffset(), prefixLength);
     }
 
     @SuppressWarnings("ReferenceEquality") // Adjacent slices of one array need only one call.

@@ -40,46 +40,48 @@ final class RecordWriter {
         for (int firstIndex = 0; firstIndex < operationCount; firstIndex += GroupSearch.MAX_KEY_COUNT) {
             int endIndex = Math.min(operationCount, firstIndex + GroupSearch.MAX_KEY_COUNT);
             for (int index = firstIndex; index < endIndex; index++) {
-                search.addKey(
-                        memory.getTree(writes.getFamily(index)),
-                        writes.getKey(index, new ByteSlice(RecordFormat.NO_BYTES)));
+                ByteSlice key = writes.getKey(index, new ByteSlice());
+                int recordBytes = RecordFormat.HEADER_BYTES
+                        + key.getLength()
+                        + writes.getValue(index, value).getLength();
+                search.addKey(memory.getTree(writes.getFamily(index)), key, recordBytes);
             }
             search.findLeaves();
             for (int index = firstIndex; index < endIndex; index++) {
-                writeOperation(index, index - firstIndex);
+                writeOperation(index, search.getProbe(index - firstIndex));
             }
             search.clearKeys();
         }
         return dirtyBytes;
     }
 
-    private void writeOperation(int index, int searchIndex) {
-        LeafTree tree = memory.getTree(writes.getFamily(index));
+    private void writeOperation(int index, GroupSearch.Probe probe) {
         WriteSet.Kind kind = writes.getKind(index);
         if (kind == WriteSet.Kind.DELETE_RANGE) {
-            deleteRange(tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)));
+            deleteRange(probe.tree, new KeyRange(writes.copyKey(index), writes.shareValue(index)));
             return;
         }
         writes.getValue(index, value);
-        putVersion(tree, searchIndex, kind == WriteSet.Kind.DELETE);
+        putVersion(probe, kind == WriteSet.Kind.DELETE);
     }
 
-    private void putVersion(LeafTree tree, int searchIndex, boolean isDeletion) {
-        ByteSlice key = search.getKey(searchIndex);
+    private void putVersion(GroupSearch.Probe probe, boolean isDeletion) {
+        LeafTree tree = probe.tree;
+        ByteSlice key = probe.key;
         boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
         ByteSlice storedKey = tree.getStoredKey(key);
         ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, value) : value;
         long header = RecordFormat.createHeader(storedKey, storedValue);
         int recordBytes = RecordFormat.getSize(header);
-        Leaf leaf = search.latchLeaf(tree, searchIndex);
-        int index = leaf.findPrefetchedKey(key);
+        Leaf leaf = probe.latchLeaf();
+        int index = probe.getPosition();
         int usesPerWrite = tree.getPolicy() == CachePolicy.BY_KEY ? 1 : 0;
         if (index >= 0 && usesPerWrite > 0) {
             leaf.clearRecordedUse(index);
         }
         while (!evictor.makeRoom(tree, leaf, index, key, recordBytes)) {
-            leaf = tree.latchLeaf(key);
-            index = leaf.findKey(key);
+            leaf = probe.latchLeaf();
+            index = probe.getPosition();
         }
         StoreState state = memory.getState();
         long byteCount = RECORD_OVERHEAD_BYTES + key.getLength() + value.getLength();
@@ -124,6 +126,7 @@ final class RecordWriter {
         leaf.setTag(index, Tags.createTag(versionEpoch, flags | (isExternal ? Tags.EXTERNAL : 0), useCount));
         leaf.raiseMaxEpoch(versionEpoch);
         leaf.writeRecord(index, storedKey, storedValue, header, spareBytes);
+        probe.updateHint(leaf, index);
         leaf.unlatch();
         dirtyBytes += byteCount;
     }
@@ -136,7 +139,8 @@ final class RecordWriter {
             leaf.releaseOverflowRecord(index);
             return false;
         }
-        tree.getVersions().addVersion(RecordFormat.hashKey(key), tag, endEpoch, leaf.getRecordAddress(index));
+        tree.getVersions()
+                .addVersion(RecordFormat.hashKey(key, key.getLength()), tag, endEpoch, leaf.getRecordAddress(index));
         return true;
     }
 
@@ -153,8 +157,13 @@ final class RecordWriter {
             int startIndex = leaf.containsKey(start) ? leaf.findLowerBound(start) : 0;
             int endIndex = leaf.containsKey(end) ? leaf.findLowerBound(end) : leaf.getRecordCount();
             for (int index = endIndex - 1; index >= startIndex; index--) {
-                if (!Evictor.tryEvictRecord(tree, leaf, index, state)
-                        && !Tags.hasFlag(leaf.getTag(index), Tags.DELETION)) {
+                boolean isWithinGap = leaf.hasGapBefore(index) && leaf.hasGapBefore(index + 1);
+                if (Evictor.tryEvictRecord(tree, leaf, index, state)) {
+                    if (isWithinGap) {
+                        leaf.setGapBefore(index, true);
+                        leaf.raiseGapEpoch(epoch);
+                    }
+                } else if (!Tags.hasFlag(leaf.getTag(index), Tags.DELETION)) {
                     deleteRecord(tree, leaf, index, state);
                     Evictor.tryEvictRecord(tree, leaf, index, state);
                 }

@@ -23,10 +23,13 @@ record ResidentMemory(
     static ResidentMemory create(ResidentOptions options, PageAllocator allocator, long tierEpoch) {
         var health = new StoreHealth();
         var pool = new PagePool(allocator, options.capacityBytes());
+        var hints = new SlotHints(
+                (options.capacityBytes() + options.maxCapacityBytes()) / 2,
+                options.environment().isSimulated());
         var epochs = new Epochs(health, tierEpoch);
         List<LeafTree> trees = Arrays.stream(Family.values())
                 .map(family -> new LeafTree(
-                        family, getPolicy(family, options), pool, epochs, health, options.checkpointBytes()))
+                        family, getPolicy(family, options), pool, hints, epochs, health, options.checkpointBytes()))
                 .toList();
         return new ResidentMemory(
                 health,

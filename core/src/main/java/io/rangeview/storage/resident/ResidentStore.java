@@ -444,6 +444,11 @@ public final class ResidentStore implements Stores, AutoCloseable {
         }
 
         @Override
+        public void prefetchRows(KeyBatch keys) {
+            GroupSearch.prefetchRecords(memory.getTree(Family.ROWS), keys);
+        }
+
+        @Override
         public boolean hasRoomForBatch() {
             return checkpointer.hasRoom();
         }

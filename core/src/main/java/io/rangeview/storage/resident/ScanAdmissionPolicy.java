@@ -16,7 +16,7 @@ public final class ScanAdmissionPolicy {
     private static final int SHORT_SCAN_BYTES = 32 << 10;
 
     private static final int MIN_LONG_SCAN_BYTES = 3 * SHORT_SCAN_BYTES;
-    private static final double NEW_RUN_PROBABILITY = 1.0 / 40;
+    private static final double NEW_RUN_PROBABILITY = 1.0 / 128;
 
     /** A scan extends a run if that has at least one in this many of its records. The next page of a long scan does not. */
     private static final int MAX_RECORDS_PER_CACHED_RECORD = 8;

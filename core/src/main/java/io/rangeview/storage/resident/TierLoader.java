@@ -137,6 +137,7 @@ final class TierLoader {
     /** See {@link io.rangeview.storage.ResidentAccess#loadKeys}. {@code missingKeys} is scratch space. */
     void loadRows(KeyBatch keys, KeyBatch missingKeys, LoadCallback callback) {
         missingKeys.clearKeys();
+        GroupSearch.prefetchRecords(memory.getTree(Family.ROWS), keys);
         List<byte[]> loadedKeys = new ArrayList<>();
         var key = new ByteSlice(RecordFormat.NO_BYTES);
         for (int index = 0; index < keys.getKeyCount(); index++) {

@@ -115,7 +115,7 @@ final class VersionLog {
     /** Returns the version of {@code key} that a snapshot with {@code epoch} sees, if the log has it. */
     @Nullable
     Version findVersion(ByteSlice key, long epoch) {
-        long keyHash = RecordFormat.hashKey(key);
+        long keyHash = RecordFormat.hashKey(key, key.getLength());
         while (true) {
             long firstNumber = firstPageNumber;
             Version version = null;
@@ -138,7 +138,7 @@ final class VersionLog {
 
     /** The caller has latched the leaf of {@code key}, and read {@code state} afterwards. */
     Use findUse(ByteSlice key, StoreState state) {
-        long keyHash = RecordFormat.hashKey(key);
+        long keyHash = RecordFormat.hashKey(key, key.getLength());
         while (true) {
             long firstNumber = firstPageNumber;
             Use result = Use.NONE;

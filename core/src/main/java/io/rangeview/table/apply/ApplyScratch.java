@@ -33,7 +33,7 @@ public final class ApplyScratch {
         return new ApplyScratch(RowScratch.createEmpty(), 0);
     }
 
-    /** Returns a read set whose decoded entries the next batch reuses. The end of that batch clears it. */
+    /** Returns a read set whose decoded entries the next batches reuse. The caller clears it. */
     public ReadSet getReadSet() {
         return reads;
     }
@@ -46,6 +46,5 @@ public final class ApplyScratch {
     /** Releases what the last batch has left, also if that has failed. */
     void clearBuffers() {
         rows.releaseTables();
-        reads.clearKeys();
     }
 }

@@ -84,12 +84,15 @@ public final class ReadSet {
         }
     }
 
-    /** Returns the command of {@code payload} if that is the next one that {@link #addEntry} has accepted, and otherwise null. */
+    /** Returns the command of {@code payload} if {@link #addEntry} has accepted it, and otherwise null. It drops the earlier commands. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable
     Command takeCommand(byte[] payload) {
         DecodedEntry next = decodedEntries.pollFirst();
-        return next != null && next.payload() == payload ? next.command() : null;
+        while (next != null && next.payload() != payload) {
+            next = decodedEntries.pollFirst();
+        }
+        return next == null ? null : next.command();
     }
 
     /** Returns copies of the keys. */

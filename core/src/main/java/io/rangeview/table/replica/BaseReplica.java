@@ -650,9 +650,9 @@ public final class BaseReplica {
         member.getBarrier().endTask();
     }
 
-    /** See {@link ResidentRows#tryCopyRecords}. The replica must not be applying entries. */
-    boolean tryCopyRecords(List<Entry> entries, ResidentRows rows) {
-        return rows.tryCopyRecords(entries, state);
+    /** See {@link ResidentRows#tryListKeys}. The replica must not be applying entries. */
+    boolean tryListKeys(List<Entry> entries, ResidentRows rows) {
+        return rows.tryListKeys(entries, state);
     }
 
     /** Applies entries to the rows of {@code reader}, on any thread. At most one batch is between this call and {@link #publishBatch}. */

@@ -25,12 +25,18 @@ final class LoopApplier {
 
     private static final int MAX_WRITE_BYTES = 256 << 10;
 
+    /** A range has few entries in a turn, so the cache misses of several ranges' rows overlap. */
+    private static final int PREFETCHED_KEY_COUNT = 16;
+
+    private record ListedBatch(BaseReplica replica, List<Entry> entries, int startKeyIndex, int endKeyIndex) {}
+
     private final ReplicaEnvironment environment;
     private final ShardRuntime runtime;
     private final ResidentAccess access;
     private final ResidentRows rows;
     private final ApplyScratch scratch = ApplyScratch.createReusable();
     private final WriteSet writes = new WriteSet();
+    private final List<ListedBatch> listedBatches = new ArrayList<>();
 
     LoopApplier(ReplicaEnvironment environment, StoreReader store, ResidentAccess access) {
         this.environment = environment;
@@ -48,21 +54,24 @@ final class LoopApplier {
         long entryCount = 0;
         long nowNanos = runtime.getNowNanos();
         long deadlineNanos = nowNanos + (access.hasRoomForBatch() ? budgetNanos : 0);
-        for (BaseReplica replica = queue.pollReplica(); replica != null; replica = queue.pollReplica()) {
-            boolean hasBudget = nowNanos - deadlineNanos < 0 && writes.getByteCount() < MAX_WRITE_BYTES;
-            List<Entry> entries = hasBudget ? fetchCachedEntries(replica) : List.of();
-            if (entries.isEmpty() || !replica.tryCopyRecords(entries, rows)) {
-                declinedHandler.accept(replica);
-                continue;
+        while (listBatches(queue, hasBudget(nowNanos, deadlineNanos), declinedHandler)) {
+            rows.prefetchRecords();
+            for (ListedBatch listed : listedBatches) {
+                BaseReplica replica = listed.replica();
+                if (!hasBudget(nowNanos, deadlineNanos)
+                        || !rows.tryCopyRecords(listed.startKeyIndex(), listed.endKeyIndex())) {
+                    declinedHandler.accept(replica);
+                    continue;
+                }
+                replica.beginApply();
+                CheckedRead<AppliedBatch> batch = applyEntries(replica, listed.entries(), deadlineNanos);
+                if (batch.value() != null) {
+                    entryCount += batch.value().position().index() - replica.getAppliedIndex();
+                }
+                long startNanos = nowNanos;
+                nowNanos = runtime.getNowNanos();
+                works.add(new AppliedWork(replica, batch, nowNanos - startNanos));
             }
-            replica.beginApply();
-            CheckedRead<AppliedBatch> batch = applyEntries(replica, entries, deadlineNanos);
-            if (batch.value() != null) {
-                entryCount += batch.value().position().index() - replica.getAppliedIndex();
-            }
-            long startNanos = nowNanos;
-            nowNanos = runtime.getNowNanos();
-            works.add(new AppliedWork(replica, batch, nowNanos - startNanos));
         }
         if (!works.isEmpty()) {
             environment.shortLivedValues().recordWrites(writes, nowNanos);
@@ -71,6 +80,33 @@ final class LoopApplier {
             environment.counters().add(Counters.Counter.INLINE_APPLIED_ENTRIES, entryCount);
         }
         return works;
+    }
+
+    private boolean hasBudget(long nowNanos, long deadlineNanos) {
+        return nowNanos - deadlineNanos < 0 && writes.getByteCount() < MAX_WRITE_BYTES;
+    }
+
+    /** Replaces {@code listedBatches} by the next batches of {@code queue}, and returns whether there are any. */
+    private boolean listBatches(ReplicaQueue queue, boolean hasBudget, Consumer<BaseReplica> declinedHandler) {
+        listedBatches.clear();
+        rows.clearKeys();
+        while (rows.getKeyCount() < PREFETCHED_KEY_COUNT) {
+            BaseReplica replica = queue.pollReplica();
+            if (replica == null) {
+                break;
+            }
+            List<Entry> entries = hasBudget ? fetchCachedEntries(replica) : List.of();
+            int startKeyIndex = rows.getKeyCount();
+            if (!entries.isEmpty() && replica.tryListKeys(entries, rows)) {
+                listedBatches.add(new ListedBatch(replica, entries, startKeyIndex, rows.getKeyCount()));
+            } else {
+                declinedHandler.accept(replica);
+                if (listedBatches.isEmpty()) {
+                    rows.clearKeys();
+                }
+            }
+        }
+        return !listedBatches.isEmpty();
     }
 
     /** Entries that were loaded from the log can be fetched only once, so they are left to the worker that is certain to apply them. */

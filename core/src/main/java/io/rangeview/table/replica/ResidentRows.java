@@ -36,6 +36,8 @@ final class ResidentRows implements StoreReader {
     private final int[] recordOffsets = new int[MAX_KEY_COUNT];
     private final int[] recordLengths = new int[MAX_KEY_COUNT];
     private ByteWriter records = new ByteWriter();
+    private int startKeyIndex;
+    private int endKeyIndex;
 
     ResidentRows(ResidentAccess access, StoreReader store, Counters counters, ReadSet readSet) {
         this.readSet = readSet;
@@ -44,20 +46,38 @@ final class ResidentRows implements StoreReader {
         this.counters = counters;
     }
 
-    /** Returns whether all of {@code entries}, which follow the position of {@code state}, are small and read only the records now copied. */
-    boolean tryCopyRecords(List<Entry> entries, RangeState state) {
+    void clearKeys() {
         readSet.clearKeys();
-        records.truncate(0);
-        KeyBatch keys = readSet.getKeys();
-        int keyIndex = 0;
+    }
+
+    int getKeyCount() {
+        return readSet.getKeys().getKeyCount();
+    }
+
+    /** Adds the keys of {@code entries}, which follow the position of {@code state}, and returns whether all are small and read only those. */
+    boolean tryListKeys(List<Entry> entries, RangeState state) {
+        int maxKeyCount = getKeyCount() + MAX_KEY_COUNT;
         for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
-            if (!readSet.addEntry(entries.get(entryIndex), state) || keys.getKeyCount() > MAX_KEY_COUNT) {
+            if (!readSet.addEntry(entries.get(entryIndex), state) || getKeyCount() > maxKeyCount) {
                 return false;
             }
-            while (keyIndex < keys.getKeyCount()) {
-                if (!tryCopyRecord(keyIndex++)) {
-                    return false;
-                }
+        }
+        return true;
+    }
+
+    /** Brings the records of all listed keys into the processor's cache together. */
+    void prefetchRecords() {
+        access.prefetchRows(readSet.getKeys());
+    }
+
+    /** Replaces the copies by those of one batch, which has listed the keys in {@code [startIndex, endIndex)}. Returns whether that suffices. */
+    boolean tryCopyRecords(int startIndex, int endIndex) {
+        records.truncate(0);
+        startKeyIndex = startIndex;
+        endKeyIndex = endIndex;
+        for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+            if (!tryCopyRecord(keyIndex)) {
+                return false;
             }
         }
         return true;
@@ -70,8 +90,8 @@ final class ResidentRows implements StoreReader {
             counters.increment(Counters.Counter.LOOP_BLOCKING_READS);
             return store.get(family, key);
         }
-        int offset = recordOffsets[keyIndex];
-        int length = recordLengths[keyIndex];
+        int offset = recordOffsets[keyIndex - startKeyIndex];
+        int length = recordLengths[keyIndex - startKeyIndex];
         return length == ABSENT_LENGTH ? null : Arrays.copyOfRange(records.getArray(), offset, offset + length);
     }
 
@@ -89,16 +109,18 @@ final class ResidentRows implements StoreReader {
             records = new ByteWriter();
             return false;
         }
-        recordOffsets[keyIndex] = offset;
-        recordLengths[keyIndex] = lookup == ResidentAccess.Lookup.FOUND ? records.getLength() - offset : ABSENT_LENGTH;
+        recordOffsets[keyIndex - startKeyIndex] = offset;
+        recordLengths[keyIndex - startKeyIndex] =
+                lookup == ResidentAccess.Lookup.FOUND ? records.getLength() - offset : ABSENT_LENGTH;
         return lookup == ResidentAccess.Lookup.FOUND
-                ? !readSet.refersToOtherKeys(keyIndex, records.getArray(), offset, recordLengths[keyIndex])
+                ? !readSet.refersToOtherKeys(
+                        keyIndex, records.getArray(), offset, recordLengths[keyIndex - startKeyIndex])
                 : lookup == ResidentAccess.Lookup.ABSENT;
     }
 
     private int findKeyIndex(byte[] key) {
         KeyBatch keys = readSet.getKeys();
-        for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+        for (int keyIndex = startKeyIndex; keyIndex < endKeyIndex; keyIndex++) {
             keys.getKey(keyIndex, keySlice);
             int offset = keySlice.getOffset();
             if (Arrays.equals(keySlice.getArray(), offset, offset + keySlice.getLength(), key, 0, key.length)) {

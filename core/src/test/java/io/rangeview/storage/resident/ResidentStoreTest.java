@@ -66,6 +66,19 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
+    void absencesStayKnownAfterARangeDeletion() {
+        store.loadFirstRows();
+        writeRows(0, 100);
+        store.flush();
+        var writes = new WriteSet();
+        writes.deleteRange(Family.ROWS, encodeKey(10), encodeKey(90));
+        store.write(writes);
+        store.flush();
+
+        assertThat(IntStream.range(10, 90).mapToObj(this::findRow)).containsOnly(Lookup.ABSENT);
+    }
+
+    @Test
     void missesStartAScanThatMakesAllRowsAndAbsencesResident() {
         writeRows(0, 2000);
         store.flush();

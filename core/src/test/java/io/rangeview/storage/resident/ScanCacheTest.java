@@ -78,6 +78,22 @@ class ScanCacheTest {
     }
 
     @Test
+    void fullCacheKeepsAdjacentIntervalsUnderUniformReads() {
+        // With its key, slot and share of free space, a record takes 30% more than its value.
+        int keyCount = 3 * CAPACITY_BYTES / (VALUE_BYTES * 13 / 10);
+        int scanCount = 10_000;
+        writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < scanCount; index++) {
+            int start = random.nextInt(keyCount - PAGE_RECORD_COUNT);
+            isScanCached(start, start + PAGE_RECORD_COUNT, false);
+        }
+
+        // A third of the records fit. Admitting every scan would serve 7% of the scans whole.
+        assertThat(store.getCacheUsage().hitCount()).isGreaterThan(scanCount / 5);
+    }
+
+    @Test
     void fullCacheAdmitsRepeatedScanAndKeepsItDuringPaging() {
         int keyCount = 3 * CAPACITY_BYTES / VALUE_BYTES;
         writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);

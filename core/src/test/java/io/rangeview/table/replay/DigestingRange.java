@@ -120,6 +120,7 @@ final class DigestingRange implements StoreReader {
     }
 
     private void applyBatch(List<Entry> entries) {
+        scratch.getReadSet().clearKeys();
         batchListener.startBatch(entries, state, scratch.getReadSet());
         BatchApplier applier =
                 new BatchApplier(this, state, new FaultInjector(), new Counters(), _ -> notePeak(), scratch);
