@@ -265,7 +265,10 @@ final class NodeInstance {
                         clusterIdentity,
                         directory,
                         diskMeter.getReservations(),
-                        new VersionSupport(featureVersions, versionFile::raiseVersion))
+                        new VersionSupport(featureVersions, version -> {
+ versionFile.raiseVersion(version);
+ storage.setRequiredVersion(version);
+ }))
                 .createEnvironment(
                         identity,
                         origin,

@@ -63,6 +63,11 @@ final class NodeStorage implements AutoCloseable {
         return stores.join();
     }
 
+    /** Passes the data directory's mark to the stores, once they are open. */
+    void setRequiredVersion(int featureVersion) {
+        var _ = stores.thenAccept(opened -> opened.setRequiredVersion(featureVersion));
+    }
+
     DiskStatistics getStatistics() {
         return new DiskStatistics(syncMeter.getHistogram(), awaitStores().getStatistics());
     }

@@ -1,5 +1,6 @@
 package io.rangeview.storage.node;
 
+import io.rangeview.storage.tier.TabletTiers;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.runtime.ThreadGroupPriority;
 import io.rangeview.runtime.ThreadPriority;
@@ -66,7 +67,8 @@ public final class RocksStores implements AutoCloseable {
                 List.of(
                         ResidentStoreFactory.BASE_THREAD_NAME,
                         ResidentStoreFactory.VIEW_THREAD_NAME,
-                        RocksOptions.FLUSH_THREAD_NAME),
+                        RocksOptions.FLUSH_THREAD_NAME,
+ TabletTiers.MERGE_THREAD_NAME),
                 ThreadPriority.BACKGROUND);
         disk.addStore(baseStore);
         disk.addStore(viewStore);
@@ -122,8 +124,8 @@ public final class RocksStores implements AutoCloseable {
         var factory = new ResidentStoreFactory(dataDirectory, checkpointBytes, disk);
         return new RocksStores(
                 tiers,
-                factory.openBaseStore(tiers.getBaseTier(), minRowBytes, maxRowBytes),
-                factory.openViewStore(tiers.getViewTier(), viewCacheBytes),
+                factory.openBaseStore(tiers.openBaseTier(), minRowBytes, maxRowBytes),
+                factory.openViewStore(tiers.openViewTier(), viewCacheBytes),
                 factory,
                 disk);
     }
@@ -157,6 +159,11 @@ public final class RocksStores implements AutoCloseable {
      */
     public void setMaxResidentBytes(long byteCount) {
         maxResidentBytes = byteCount;
+    }
+
+    /** See {@link RocksTiers#setRequiredVersion}. */
+    public void setRequiredVersion(int featureVersion) {
+        tiers.setRequiredVersion(featureVersion);
     }
 
     public StoreStatistics getStatistics() {

@@ -76,6 +76,7 @@ public final class StoreRouter implements AutoCloseable {
 
     private final Map<RangeBounds, StoreName> quarantinedNames = new ConcurrentHashMap<>();
 
+    private volatile int maxStoreCount;
     private volatile Routing routing;
     private volatile @Nullable RuntimeException failure;
     private @Nullable DedicatedStore extractionTarget;
@@ -90,6 +91,7 @@ public final class StoreRouter implements AutoCloseable {
     public StoreRouter(BlobStore sharedStore, RangeOptions options) {
         this.sharedStore = sharedStore;
         this.options = options;
+        this.maxStoreCount = options.maxStoreCount();
         try {
             List<StoreName> names = readCatalog();
             directories = new RangeDirectories(sharedStore.getDirectory(), names);
@@ -119,9 +121,14 @@ public final class StoreRouter implements AutoCloseable {
         routingListener = listener;
     }
 
+    /** Prevents all dedicated stores. None may exist, and the maintenance must not have started. */
+    public void keepRangesShared() {
+        maxStoreCount = 0;
+    }
+
     /** Returns false if all keys stay in the shared store. */
     public boolean mayHaveDedicatedStores() {
-        return options.maxStoreCount() > 0 || routing.hasDedicatedStores();
+        return maxStoreCount > 0 || routing.hasDedicatedStores();
     }
 
     /** Returns what {@code reader} gets from a routing that has stayed current. {@code discarder} gets its other results. */
@@ -232,7 +239,7 @@ public final class StoreRouter implements AutoCloseable {
     }
 
     public boolean canAddStore() {
-        return routing.listDedicatedStores().size() < options.maxStoreCount();
+        return routing.listDedicatedStores().size() < maxStoreCount;
     }
 
     /**

@@ -283,6 +283,16 @@ public final class RocksStore implements StoreReader, AutoCloseable {
         return !Files.notExists(directory.resolve(StoreFormat.FILE_NAME));
     }
 
+    /** Returns whether {@link Family#ROWS} has the descriptors of tablets instead of rows. */
+    public boolean hasTablets() {
+        return StoreFormat.readFormat(directory) == StoreFormat.TABLETS;
+    }
+
+    /** Makes {@link #hasTablets} true, durably. */
+    public void markTablets() {
+        StoreFormat.TABLETS.writeFormat(directory);
+    }
+
     public Path getDirectory() {
         return directory;
     }
@@ -409,7 +419,7 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             Directories.createDurably(directory);
             TableFileWriter.deleteUnfinishedFiles(directory);
             StoreFormat format = StoreFormat.readFormat(directory);
-            if (format != null && format != StoreFormat.CURRENT) {
+            if (format == StoreFormat.VERSION_1 || format == StoreFormat.VERSION_2) {
                 StoreFormat.CURRENT.writeFormat(directory);
             }
             List<ColumnFamilyDescriptor> descriptors = options.createFamilyDescriptors();

@@ -15,7 +15,9 @@ enum StoreFormat {
     VERSION_1(1),
     /** Has keys in the records of its blob files, which a {@code BlobStore} also reads. */
     VERSION_2(2),
-    CURRENT(3);
+    CURRENT(3),
+    /** Has its rows in tablets, whose descriptors an earlier build would take for rows. */
+    TABLETS(4);
 
     static final String FILE_NAME = "FORMAT";
 
@@ -35,7 +37,7 @@ enum StoreFormat {
                 .filter(format -> Arrays.equals(content, new byte[] {format.number}))
                 .findFirst()
                 .orElseThrow(() -> new StorageException("the store in " + directory + " has format version "
-                        + Arrays.toString(content) + ", and this program reads [" + CURRENT.number + "]"));
+                        + Arrays.toString(content) + ", and this program reads up to [" + TABLETS.number + "]"));
     }
 
     void writeFormat(Path directory) {

@@ -47,7 +47,10 @@ final class TabletCommitter {
         TabletSet set = storedSet.getTablets().isEmpty()
                 ? new TabletSet(List.of(Tablet.ofMainExtent(TabletSet.getAllKeys(), 0, null)), List.of(), 0)
                 : storedSet;
-        this.current = new Version(versions.createVersion(0, set, List.of()), 0, 0);
+        // The memory layer may have snapshots of the wrapped tier already, and no later version may be lower.
+        try (TierSnapshot wrapped = wrappedTier.getSnapshot()) {
+            this.current = new Version(versions.createVersion(wrapped.getVersion(), set, List.of()), 0, 0);
+        }
     }
 
     /** Returns the latest durable set. Only a pin or a running commit keeps its extents. */

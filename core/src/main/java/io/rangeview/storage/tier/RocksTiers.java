@@ -1,5 +1,8 @@
 package io.rangeview.storage.tier;
 
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.storage.tablet.TabletOptions;
+import io.rangeview.storage.DiskTier;
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.IdleScheduling;
 import io.rangeview.storage.CacheUsage;
@@ -52,6 +55,7 @@ public final class RocksTiers implements AutoCloseable {
     private final IdleScheduling idleCompaction = new IdleScheduling(RocksOptions.COMPACTION_THREAD_NAME);
     private final RocksTier baseTier;
     private final RocksTier viewTier;
+    private final TabletTiers tablets;
 
     /**
      * Opens or creates both tiers. The memory layers close them, before {@link #close}.
@@ -68,6 +72,7 @@ public final class RocksTiers implements AutoCloseable {
         this.disk = disk;
         this.cache = new LRUCache(blockCacheBytes, 3, false, INDEX_CACHE_FRACTION);
         this.pacer = new FlushPacer();
+        this.tablets = new TabletTiers(pacer::waitForBlobWrite);
         this.compactionSpace = new CompactionSpace();
         updateCompactionSpace();
         RocksTier openedTier = null;
@@ -93,6 +98,23 @@ public final class RocksTiers implements AutoCloseable {
 
     public RocksTier getViewTier() {
         return viewTier;
+    }
+
+    /** Returns the tier of the base store's records, which takes over {@link #getBaseTier}. Call it once. */
+    public DiskTier openBaseTier() {
+        return tablets.openTier(baseTier, TabletOptions.forBaseRows(checkpointBytes), TabletTiers.isRequested());
+    }
+
+    /** As {@link #openBaseTier}. */
+    public DiskTier openViewTier() {
+        return tablets.openTier(viewTier, TabletOptions.forViewRows(3 * checkpointBytes / 2), TabletTiers.isRequested());
+    }
+
+    /** Declares that the data directory durably refuses builds without {@code featureVersion}, so that new stores may have its format. */
+    public void setRequiredVersion(int featureVersion) {
+        if (featureVersion >= FeatureVersions.DATA_PATH) {
+            tablets.allowNewStores();
+        }
     }
 
     /** Tells the compactions how much of the disk they may take. Call it several times a second. */
@@ -132,6 +154,7 @@ public final class RocksTiers implements AutoCloseable {
 
     @Override
     public void close() {
+        tablets.close();
         readThreads.close();
         pacer.close();
         cache.close();
