@@ -56,6 +56,7 @@ public final class AioBlockReader implements BlockReader {
     }
 
     private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> queuedTasks = new ConcurrentLinkedQueue<>();
     private final Thread thread;
     private volatile boolean isIdle;
     private volatile @Nullable StorageException stopCause;
@@ -93,9 +94,18 @@ public final class AioBlockReader implements BlockReader {
         StorageException cause = stopCause;
         if (cause != null && queuedReads.remove(read)) {
             endRead(read, null, cause);
-        } else if (isIdle) {
-            isIdle = false;
-            LockSupport.unpark(thread);
+        } else {
+            wakeThread();
+        }
+    }
+
+    @Override
+    public void executeBeforeReads(Runnable task) {
+        queuedTasks.add(task);
+        if (stopCause != null && queuedTasks.remove(task)) {
+            task.run();
+        } else {
+            wakeThread();
         }
     }
 
@@ -110,10 +120,18 @@ public final class AioBlockReader implements BlockReader {
         }
     }
 
+    private void wakeThread() {
+        if (isIdle) {
+            isIdle = false;
+            LockSupport.unpark(thread);
+        }
+    }
+
     private void runUntilClosed() {
         ThreadPriority.FOREGROUND.applyToCurrentThread();
         try (context) {
             while (stopCause == null || !queuedReads.isEmpty() || freeSlots.size() < SLOT_COUNT) {
+                runQueuedTasks();
                 prepareQueuedReads();
                 submitPreparedReads();
                 if (runningCount > 0) {
@@ -125,13 +143,20 @@ public final class AioBlockReader implements BlockReader {
         } catch (RuntimeException exception) {
             failAllReads(new StorageException("the block reader has failed: " + exception, exception));
         }
+        runQueuedTasks();
+    }
+
+    private void runQueuedTasks() {
+        for (Runnable task = queuedTasks.poll(); task != null; task = queuedTasks.poll()) {
+            task.run();
+        }
     }
 
     private void waitForReads() {
         isIdle = true;
         if (preparedCount > 0) {
             LockSupport.parkNanos(EVENT_TIMEOUT_NANOS);
-        } else if (queuedReads.isEmpty() && stopCause == null) {
+        } else if (queuedReads.isEmpty() && queuedTasks.isEmpty() && stopCause == null) {
             LockSupport.park();
         }
         isIdle = false;

@@ -14,6 +14,14 @@ public interface BlockDirectory {
     /** Opens a file, and creates it if it does not exist. */
     BlockFile openFile(String name);
 
+    /** Runs {@code reads} of this directory's files, in parallel if it can. */
+    void readBlocks(List<BlockRead> reads);
+
+    /** Runs {@code task}, which queues reads and does not block, on the thread that starts those, or on the caller's. Never blocks. */
+    default void executeBeforeReads(Runnable task) {
+        task.run();
+    }
+
     /** Makes earlier creations durable. */
     void syncNames();
 }

@@ -19,6 +19,11 @@ public sealed interface BlockReader extends AutoCloseable permits AioBlockReader
     /** See {@link BlockFile#queueRead}. */
     void queueRead(DirectFile file, long offset, int length, BlockFile.ReadCallback callback);
 
+    /** See {@link BlockDirectory#executeBeforeReads}. */
+    default void executeBeforeReads(Runnable task) {
+        task.run();
+    }
+
     /** Waits for the queued reads. Later ones fail. */
     @Override
     void close();

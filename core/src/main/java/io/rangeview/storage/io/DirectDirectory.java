@@ -55,6 +55,21 @@ public final class DirectDirectory implements BlockDirectory {
     }
 
     @Override
+    public void readBlocks(List<BlockRead> reads) {
+        if (reads.size() == 1 && reads.getFirst().outputOffset() == 0) {
+            BlockRead read = reads.getFirst();
+            read.file().readBytes(read.offset(), read.output(), read.length());
+        } else {
+            ParallelReads.runReads(reads);
+        }
+    }
+
+    @Override
+    public void executeBeforeReads(Runnable task) {
+        reader.executeBeforeReads(task);
+    }
+
+    @Override
     public void syncNames() {
         try {
             Directories.sync(directory);

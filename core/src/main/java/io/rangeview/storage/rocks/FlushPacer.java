@@ -35,6 +35,7 @@ public final class FlushPacer implements AutoCloseable {
     private final RateLimiter fileLimiter = new RateLimiter(MAX_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
 
     private final TokenBucket blobWrites = new TokenBucket(MAX_BYTES_PER_SECOND, BLOB_BURST);
+    private final TokenBucket mergeWrites = new TokenBucket(MAX_BYTES_PER_SECOND, BLOB_BURST);
     private final TokenBucket collectionCredit = new TokenBucket(0, COLLECTION_BURST);
 
     private final AtomicLong blobBytes = new AtomicLong();
@@ -73,10 +74,12 @@ public final class FlushPacer implements AutoCloseable {
 
     /** Blocks until a flush may write {@code byteCount} bytes of a blob file to the disk. */
     public void waitForBlobWrite(long byteCount) {
-        while (!blobWrites.tryTake(byteCount)) {
-            LockSupport.parkNanos(BLOB_BURST.toNanos() / 4);
-        }
-        blobBytes.addAndGet(byteCount);
+        waitForWrite(blobWrites, byteCount);
+    }
+
+    /** As {@link #waitForBlobWrite}, for the extents of tablets. Merges have a rate of their own, so that they delay no checkpoint. */
+    public void waitForExtentWrite(long byteCount, boolean isMerge) {
+        waitForWrite(isMerge ? mergeWrites : blobWrites, byteCount);
     }
 
     /** Returns whether the incoming writes justify {@code byteCount} more bytes of garbage collection. */
@@ -93,8 +96,16 @@ public final class FlushPacer implements AutoCloseable {
         fileLimiter.close();
     }
 
+    private void waitForWrite(TokenBucket writes, long byteCount) {
+        while (!writes.tryTake(byteCount)) {
+            LockSupport.parkNanos(BLOB_BURST.toNanos() / 4);
+        }
+        blobBytes.addAndGet(byteCount);
+    }
+
     private void setWriteRate(long bytesPerSecond) {
         fileLimiter.setBytesPerSecond(bytesPerSecond);
         blobWrites.setRate((double) bytesPerSecond);
+        mergeWrites.setRate((double) bytesPerSecond);
     }
 }

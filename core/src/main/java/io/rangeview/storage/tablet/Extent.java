@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import io.rangeview.storage.io.BlockRead;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.io.BlockFile;
 import java.nio.file.Path;
@@ -8,25 +9,22 @@ import org.jspecify.annotations.Nullable;
 /** A stored sequence of at least one record. The caller pins a version that has it. Thread-safe. */
 final class Extent {
     private final ExtentLocation location;
-    private final ExtentIndex index;
+    private final @Nullable ExtentIndex index;
     private final BlockFile file;
     private final Path storeDirectory;
-
-    /** A copy of all blocks, while the extent is a segment of the latest version. */
-    private volatile byte @Nullable [] content;
 
     /** Only the commits use this. */
     private long firstVersion;
 
-    Extent(ExtentLocation location, ExtentIndex index, BlockFile file, Path storeDirectory, byte @Nullable [] content) {
+    /** {@code index} is null if it is damaged. The store still opens, so that its other rows can be salvaged. */
+    Extent(ExtentLocation location, @Nullable ExtentIndex index, BlockFile file, Path storeDirectory) {
         this.location = location;
         this.index = index;
         this.file = file;
         this.storeDirectory = storeDirectory;
-        this.content = content;
     }
 
-    static CorruptionException createChecksumFailure(ExtentLocation location, int extentOffset, Path storeDirectory) {
+    private CorruptionException createChecksumFailure(int extentOffset) {
         return new CorruptionException("the block at offset " + (location.offset() + extentOffset) + " of "
                         + storeDirectory.resolve(ExtentFiles.getFileName(location.fileNumber()))
                         + " fails its checksum")
@@ -37,31 +35,20 @@ final class Extent {
         return location;
     }
 
+    boolean hasIndex() {
+        return index != null;
+    }
+
+    /** @throws CorruptionException if the index is damaged */
     ExtentIndex getIndex() {
+        if (index == null) {
+            throw createChecksumFailure(location.dataBytes());
+        }
         return index;
     }
 
     int getByteCount() {
         return location.getByteCount();
-    }
-
-    byte @Nullable [] findContent() {
-        return content;
-    }
-
-    /** Reads and verifies all blocks, and keeps them in memory. */
-    void loadContent() {
-        byte[] bytes = new byte[location.dataBytes()];
-        readBytes(0, bytes, bytes.length);
-        for (int blockIndex = 0; blockIndex < index.getBlockCount(); blockIndex++) {
-            verifyBlock(blockIndex, bytes, index.getBlockStart(blockIndex));
-        }
-        content = bytes;
-    }
-
-    /** Makes older snapshots read the disk, so that they pin no rows in memory. */
-    void releaseContent() {
-        content = null;
     }
 
     long getFirstVersion() {
@@ -77,16 +64,21 @@ final class Extent {
         file.readBytes(location.offset() + extentOffset, output, length);
     }
 
+    /** The caller verifies each block. */
+    BlockRead planRead(int extentOffset, int length, byte[] output, int outputOffset) {
+        return new BlockRead(file, location.offset() + extentOffset, length, output, outputOffset);
+    }
+
     /** The callback verifies the block. */
     void queueBlockRead(int blockIndex, BlockFile.ReadCallback callback) {
-        file.queueRead(location.offset() + index.getBlockStart(blockIndex), index.getBlockLength(blockIndex), callback);
+        file.queueRead(location.offset() + getIndex().getBlockStart(blockIndex), getIndex().getBlockLength(blockIndex), callback);
     }
 
     /** @throws CorruptionException unless {@code bytes} has that block of this extent at {@code arrayOffset} */
     void verifyBlock(int blockIndex, byte[] bytes, int arrayOffset) {
-        int blockStart = index.getBlockStart(blockIndex);
-        if (!location.hasValidChecksum(bytes, arrayOffset, index.getBlockLength(blockIndex), blockStart)) {
-            throw createChecksumFailure(location, blockStart, storeDirectory);
+        int blockStart = getIndex().getBlockStart(blockIndex);
+        if (!location.hasValidChecksum(bytes, arrayOffset, getIndex().getBlockLength(blockIndex), blockStart)) {
+            throw createChecksumFailure(blockStart);
         }
     }
 }

@@ -1,12 +1,15 @@
 package io.rangeview.storage.tablet;
 
+import io.rangeview.storage.io.BlockRead;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.CheckpointSource.RecordCursor;
 import io.rangeview.storage.Scan;
 
-/** Iterates over the records of one extent in a scan. It reads a window of several blocks at a time, and each window is larger than the last. */
+/** Iterates over the records of one extent in a scan. Unless it is given its blocks, it reads a window of several at a time. */
 final class ExtentCursor implements RecordCursor {
     static final int MAX_WINDOW_BYTES = 256 << 10;
+
+    private static final byte[] NO_BYTES = {};
 
     private final Extent extent;
     private final ExtentIndex index;
@@ -15,39 +18,47 @@ final class ExtentCursor implements RecordCursor {
     private final int lastBlock;
     private final int step;
     private final Block block = new Block();
-    private final ByteSlice key;
-    private final ByteSlice value;
-    private int nextWindowBytes;
+    private final ByteSlice key = new ByteSlice();
+    private final ByteSlice value = new ByteSlice();
     private int nextBlock;
 
-    /** The bytes of the extent from {@code windowStart} to {@code windowEnd}. */
-    private byte[] window;
+    /** The bytes of the extent from {@code windowStart} to {@code windowEnd}, at {@code windowOffset}. */
+    private byte[] window = NO_BYTES;
 
+    private int windowOffset;
     private int windowStart;
     private int windowEnd;
-    private boolean verifiesBlocks = true;
     private int nextRecord;
     private int remainingRecordCount;
 
-    /** The first read takes as many blocks as fit {@code firstWindowBytes}, and at least one. */
-    ExtentCursor(Extent extent, Scan scan, int firstWindowBytes) {
+    ExtentCursor(Extent extent, Scan scan) {
         this.extent = extent;
         this.index = extent.getIndex();
         this.scan = scan;
         this.firstBlock = index.findBlock(scan.start());
-        this.lastBlock = index.findBlock(scan.end());
+        this.lastBlock = index.findLastBlock(scan.end());
         this.step = scan.isReversed() ? -1 : 1;
         this.nextBlock = scan.isReversed() ? lastBlock : firstBlock;
-        this.nextWindowBytes = scan.isBulkScan() ? MAX_WINDOW_BYTES : firstWindowBytes;
-        byte[] content = extent.findContent();
-        this.window = content == null ? new byte[0] : content;
-        this.key = new ByteSlice(window);
-        this.value = new ByteSlice(window);
-        if (content != null) {
-            windowEnd = content.length;
-            // Merges and scrubs also find damage in memory.
-            verifiesBlocks = scan.isBulkScan();
-        }
+    }
+
+    /** Returns the size of the blocks that the scan needs. */
+    int countScannedBytes() {
+        return index.getBlockStart(lastBlock + 1) - index.getBlockStart(firstBlock);
+    }
+
+    /** Returns the read of all those blocks, which must succeed before the first {@link #next}. */
+    BlockRead planRead(byte[] buffer, int offset) {
+        window = buffer;
+        windowOffset = offset;
+        windowStart = index.getBlockStart(firstBlock);
+        windowEnd = windowStart + countScannedBytes();
+        return extent.planRead(windowStart, windowEnd - windowStart, buffer, offset);
+    }
+
+    /** Gives it all blocks of the extent. */
+    void setContent(byte[] content) {
+        window = content;
+        windowEnd = content.length;
     }
 
     @Override
@@ -89,10 +100,9 @@ final class ExtentCursor implements RecordCursor {
         if (blockStart < windowStart || blockStart >= windowEnd) {
             readWindow(blockIndex);
         }
-        if (verifiesBlocks) {
-            extent.verifyBlock(blockIndex, window, blockStart - windowStart);
-        }
-        block.setBytes(window, blockStart - windowStart, index.getBlockLength(blockIndex));
+        int arrayOffset = windowOffset + blockStart - windowStart;
+        extent.verifyBlock(blockIndex, window, arrayOffset);
+        block.setBytes(window, arrayOffset, index.getBlockLength(blockIndex));
         int startRecord = blockIndex == firstBlock ? block.findRecord(scan.start()) : 0;
         int endRecord = blockIndex == lastBlock ? block.findRecord(scan.end()) : block.getRecordCount();
         nextRecord = scan.isReversed() ? endRecord - 1 : startRecord;
@@ -103,12 +113,11 @@ final class ExtentCursor implements RecordCursor {
         int farthestBlock = blockIndex;
         int length = index.getBlockLength(blockIndex);
         for (int next = blockIndex + step;
-                next >= firstBlock && next <= lastBlock && length + index.getBlockLength(next) <= nextWindowBytes;
+                next >= firstBlock && next <= lastBlock && length + index.getBlockLength(next) <= MAX_WINDOW_BYTES;
                 next += step) {
             length += index.getBlockLength(next);
             farthestBlock = next;
         }
-        nextWindowBytes = Math.min(2 * Math.max(length, nextWindowBytes), MAX_WINDOW_BYTES);
         window = window.length < length ? new byte[length] : window;
         windowStart = index.getBlockStart(Math.min(blockIndex, farthestBlock));
         // A failed read leaves no window.

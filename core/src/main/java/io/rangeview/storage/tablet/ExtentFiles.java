@@ -1,5 +1,8 @@
 package io.rangeview.storage.tablet;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.rangeview.storage.io.BlockRead;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.io.BlockDirectory;
 import io.rangeview.storage.io.BlockFile;
@@ -21,12 +24,14 @@ import java.util.random.RandomGenerator;
  * seldom wait for the file system to allocate. Zones without an extent are returned, apart from a spare for the next merges.
  */
 final class ExtentFiles implements AutoCloseable {
+    private static final int INDEXES_PER_BATCH = 256;
+
     /** {@code zones} are those that may have disk space. */
     private record OpenFile(BlockFile blocks, BitSet zones) {}
 
     private final BlockDirectory directory;
     private final TabletOptions options;
-    private final LongConsumer writePacer;
+    private final WindowBuffers windowBuffers = new WindowBuffers();
     private final AtomicLong diskBytes = new AtomicLong();
 
     // The monitor guards the other fields.
@@ -36,17 +41,28 @@ final class ExtentFiles implements AutoCloseable {
     private final BitSet unsyncedFileNumbers = new BitSet();
     private boolean hasUnsyncedNames = true;
 
-    /** All space is free until {@link #openExtent}. {@code writePacer} gets the number of bytes that are written next, and may block. */
-    ExtentFiles(BlockDirectory directory, TabletOptions options, RandomGenerator random, LongConsumer writePacer) {
+    /** All space is free until {@link #openExtents}. */
+    ExtentFiles(BlockDirectory directory, TabletOptions options, RandomGenerator random) {
         this.directory = directory;
         this.options = options;
         this.random = random;
-        this.writePacer = writePacer;
         this.allocator = new ExtentAllocator(options.fileBytes());
     }
 
     static String getFileName(int fileNumber) {
         return "tablets-" + fileNumber;
+    }
+
+    BlockDirectory getDirectory() {
+        return directory;
+    }
+
+    TabletOptions getOptions() {
+        return options;
+    }
+
+    WindowBuffers getWindowBuffers() {
+        return windowBuffers;
     }
 
     /** Opens the existing files, once. */
@@ -61,27 +77,26 @@ final class ExtentFiles implements AutoCloseable {
         }
     }
 
-    /** Takes the space of a committed extent, and reads its index. */
-    synchronized Extent openExtent(ExtentLocation location) {
-        if (!allocator.tryReserveSpan(getSpan(location))) {
-            throw new CorruptionException(directory.getPath().resolve(getFileName(location.fileNumber()))
-                            + " is missing, or has no space for " + location)
-                    .confineToStore(directory.getPath());
+    /** Takes the space of the committed extents, and reads their indexes. */
+    synchronized Map<ExtentLocation, Extent> openExtents(List<ExtentLocation> locations) {
+        Map<ExtentLocation, Extent> extents = new HashMap<>();
+        for (int start = 0; start < locations.size(); start += INDEXES_PER_BATCH) {
+            List<ExtentLocation> batch = locations.subList(start, Math.min(locations.size(), start + INDEXES_PER_BATCH));
+            List<BlockRead> reads = batch.stream().map(this::reserveExtent).toList();
+            directory.readBlocks(reads);
+            for (int index = 0; index < batch.size(); index++) {
+                ExtentLocation location = batch.get(index);
+                byte[] bytes = Arrays.copyOf(reads.get(index).output(), location.indexBytes());
+                boolean isIntact = location.hasValidChecksum(bytes, 0, bytes.length, location.dataBytes());
+                extents.put(location, new Extent(location, isIntact ? new ExtentIndex(bytes) : null, reads.get(index).file(), directory.getPath()));
+            }
         }
-        BlockFile file = files.get(location.fileNumber()).blocks();
-        byte[] bytes = new byte[BlockFile.roundUpToPages(location.indexBytes())];
-        file.readBytes(location.offset() + location.dataBytes(), bytes, bytes.length);
-        if (!location.hasValidChecksum(bytes, 0, location.indexBytes(), location.dataBytes())) {
-            throw Extent.createChecksumFailure(location, location.dataBytes(), directory.getPath());
-        }
-        var index = new ExtentIndex(Arrays.copyOf(bytes, location.indexBytes()));
-        return new Extent(location, index, file, directory.getPath(), null);
+        return extents;
     }
 
     /** Sets the checksums in {@code bytes}, which holds the blocks and the padded index, and writes it. */
-    Extent writeExtent(byte[] bytes, int dataBytes, int indexBytes, boolean keepsContent) {
+    Extent writeExtent(byte[] bytes, int dataBytes, int indexBytes) {
         int byteCount = dataBytes + BlockFile.roundUpToPages(indexBytes);
-        writePacer.accept(byteCount);
         ExtentLocation location;
         BlockFile file;
         synchronized (this) {
@@ -94,8 +109,7 @@ final class ExtentFiles implements AutoCloseable {
             location.writeChecksum(bytes, index.getBlockStart(blockIndex), index.getBlockLength(blockIndex));
         }
         location.writeChecksum(bytes, dataBytes, indexBytes);
-        var extent = new Extent(
-                location, index, file, directory.getPath(), keepsContent ? Arrays.copyOf(bytes, dataBytes) : null);
+        var extent = new Extent(location, index, file, directory.getPath());
         try {
             file.writeBytes(location.offset(), bytes, byteCount);
         } catch (RuntimeException exception) {
@@ -162,6 +176,17 @@ final class ExtentFiles implements AutoCloseable {
 
     private static Span getSpan(ExtentLocation location) {
         return new Span(location.fileNumber(), location.offset(), location.getByteCount());
+    }
+
+    /** Returns the read of the extent's index. */
+    private BlockRead reserveExtent(ExtentLocation location) {
+        if (!allocator.tryReserveSpan(getSpan(location))) {
+            throw new CorruptionException(directory.getPath().resolve(getFileName(location.fileNumber()))
+                            + " is missing, or has no space for " + location)
+                    .confineToStore(directory.getPath());
+        }
+        byte[] bytes = new byte[BlockFile.roundUpToPages(location.indexBytes())];
+        return new BlockRead(files.get(location.fileNumber()).blocks(), location.offset() + location.dataBytes(), bytes.length, bytes, 0);
     }
 
     private Span allocateSpan(int byteCount) {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import org.agrona.collections.LongArrayList;
  * <pre>
  * checksum (4 bytes), block count (4), record count (4), deletion count (4)
  * for each block: the end of its bytes (4), the end of its separator (4)
- * separators, {@link BloomFilter}
+ * separators, and perhaps a {@link BloomFilter}
  * </pre>
  *
  * A block's separator is the shortest key above those of the earlier blocks that is not above its own first one.
@@ -43,16 +44,19 @@ final class ExtentIndex {
             IntArrayList entries,
             ByteWriter separators,
             LongArrayList keyHashes,
-            int deletionCount) {
+            int deletionCount,
+            boolean hasFilter) {
         writer.writeInt(0)
                 .writeInt(entries.size() / 2)
                 .writeInt(keyHashes.size())
                 .writeInt(deletionCount);
         entries.forEachInt(writer::writeInt);
         writer.writeRaw(separators.getArray(), 0, separators.getLength());
+        if (hasFilter) {
         byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size())];
         keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
         writer.writeRaw(filter);
+        }
     }
 
     int getBlockCount() {
@@ -78,17 +82,49 @@ final class ExtentIndex {
     }
 
     boolean mayContainHash(long keyHash) {
-        return BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
+        return filterOffset == bytes.length || BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
     }
 
     /** Returns the only block that can have {@code key}. */
     int findBlock(byte[] key) {
+        return findBlock(key, 0);
+    }
+
+    /** Returns the last block that can have a key below {@code end}. */
+    int findLastBlock(byte[] end) {
+        return findBlock(end, -1);
+    }
+
+    /** Returns the first or last part of {@code keys} whose blocks fit {@code maxBytes}, or else that of one block. It is empty only if {@code keys} is. */
+    KeyRange limitKeys(KeyRange keys, boolean isReversed, int maxBytes) {
+        int firstBlock = findBlock(keys.start());
+        int lastBlock = findLastBlock(keys.end());
+        if (isReversed) {
+            int startBlock = lastBlock;
+            while (startBlock > firstBlock && getBlockStart(lastBlock + 1) - getBlockStart(startBlock - 1) <= maxBytes) {
+                startBlock--;
+            }
+            return startBlock > firstBlock ? keys.withStart(copySeparator(startBlock)) : keys;
+        }
+        int endBlock = firstBlock + 1;
+        while (endBlock <= lastBlock && getBlockStart(endBlock + 1) - getBlockStart(firstBlock) <= maxBytes) {
+            endBlock++;
+        }
+        return endBlock <= lastBlock ? keys.withEnd(copySeparator(endBlock)) : keys;
+    }
+
+    private byte[] copySeparator(int blockIndex) {
+        return Arrays.copyOfRange(bytes, getSeparatorStart(blockIndex), getSeparatorStart(blockIndex + 1));
+    }
+
+    /** Returns the last block whose separator compares with {@code key} as at most {@code maxOrder}. */
+    private int findBlock(byte[] key, int maxOrder) {
         int low = 0;
         int high = blockCount - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             int separatorStart = getSeparatorStart(middle);
-            if (Arrays.compareUnsigned(bytes, separatorStart, getSeparatorStart(middle + 1), key, 0, key.length) <= 0) {
+            if (Arrays.compareUnsigned(bytes, separatorStart, getSeparatorStart(middle + 1), key, 0, key.length) <= maxOrder) {
                 low = middle;
             } else {
                 high = middle - 1;

@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import java.util.function.LongConsumer;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
@@ -19,7 +20,7 @@ final class ExtentWriter {
     private static final byte[] ZEROS = new byte[BlockFile.PAGE_BYTES];
 
     private final ExtentFiles files;
-    private final boolean keepsContent;
+    private final LongConsumer pacer;
     private final ByteWriter output = new ByteWriter();
     private final ByteWriter separators = new ByteWriter();
     private final IntArrayList indexEntries = new IntArrayList();
@@ -33,15 +34,17 @@ final class ExtentWriter {
     private int lastKeyLength;
     private int blockStart;
     private int deletionCount;
+    private boolean hasFilters = true;
 
-    /** With {@code keepsContent}, the extents stay in memory. */
-    ExtentWriter(ExtentFiles files, boolean keepsContent) {
+    /** {@code pacer} gets the number of bytes that are written next, and may block. */
+    ExtentWriter(ExtentFiles files, LongConsumer pacer) {
         this.files = files;
-        this.keepsContent = keepsContent;
+        this.pacer = pacer;
     }
 
     /** Sets the usual size of a block. Each extent ends with the first block that reaches {@code extentBytes}. */
-    void setSizes(int usualBlockBytes, int extentBytes) {
+    void setLayout(int usualBlockBytes, int extentBytes, boolean usesFilters) {
+        hasFilters = usesFilters;
         blockBytes = usualBlockBytes;
         maxExtentBytes = extentBytes;
     }
@@ -72,7 +75,7 @@ final class ExtentWriter {
         } else {
             output.writeRaw(value.getArray(), value.getOffset(), value.getLength());
         }
-        keyHashes.addLong(BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()));
+        keyHashes.addLong(hasFilters ? BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()) : 0);
     }
 
     /** Returns the extents since the last call, each with its first to last key. They are not synced, and the caller commits or frees them. */
@@ -141,10 +144,11 @@ final class ExtentWriter {
     private void writeExtent() {
         byte[] lastKey = Arrays.copyOfRange(output.getArray(), lastKeyOffset, lastKeyOffset + lastKeyLength);
         int dataBytes = output.getLength();
-        ExtentIndex.writeIndex(output, indexEntries, separators, keyHashes, deletionCount);
+        ExtentIndex.writeIndex(output, indexEntries, separators, keyHashes, deletionCount, hasFilters);
         int indexBytes = output.getLength() - dataBytes;
         writePadding(0);
-        Extent extent = files.writeExtent(output.getArray(), dataBytes, indexBytes, keepsContent);
+        pacer.accept(output.getLength());
+        Extent extent = files.writeExtent(output.getArray(), dataBytes, indexBytes);
         extents.add(new Segment(new KeyRange(firstKey, KeyRange.getSuccessor(lastKey)), extent));
         clearExtent();
     }

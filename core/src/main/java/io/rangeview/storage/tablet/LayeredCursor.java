@@ -1,5 +1,7 @@
 package io.rangeview.storage.tablet;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CheckpointSource.RecordCursor;
@@ -14,26 +16,34 @@ import org.jspecify.annotations.Nullable;
  * newest record, which may be a deletion, and it omits the records that a newer layer's range deletion covers.
  */
 final class LayeredCursor implements RecordCursor {
-    /** The cursors of one layer, in the order of the scan. */
+    /** Decides how the blocks of an extent are read. */
+    @FunctionalInterface
+    interface CursorOpener {
+        CursorOpener STREAMING = (segment, scan) -> new ExtentCursor(segment.extent(), scan);
+
+        ExtentCursor openCursor(Segment segment, Scan scan);
+    }
+
+    /** The cursors of one layer, in the order of the scan. A finished one is dropped, with its window. */
     private static final class Layer {
         final int age;
-        final Iterator<? extends RecordCursor> laterCursors;
+        final Queue<RecordCursor> laterCursors;
         RecordCursor cursor;
         ByteSlice key;
 
-        Layer(int age, Iterator<? extends RecordCursor> cursors, ByteSlice initialKey) {
+        Layer(int age, Queue<RecordCursor> cursors, ByteSlice initialKey) {
             this.age = age;
-            this.cursor = cursors.next();
+            this.cursor = cursors.remove();
             this.laterCursors = cursors;
             this.key = initialKey;
         }
 
         boolean tryAdvance() {
             while (!cursor.next()) {
-                if (!laterCursors.hasNext()) {
+                if (laterCursors.isEmpty()) {
                     return false;
                 }
-                cursor = laterCursors.next();
+                cursor = laterCursors.remove();
             }
             key = cursor.getKey();
             return true;
@@ -41,6 +51,7 @@ final class LayeredCursor implements RecordCursor {
     }
 
     private final Scan scan;
+    private final CursorOpener opener;
     private final ByteSlice noKey = new ByteSlice();
     private final List<KeyRange> deletions = new ArrayList<>(0);
 
@@ -52,7 +63,8 @@ final class LayeredCursor implements RecordCursor {
 
     private boolean hasStarted;
 
-    LayeredCursor(Scan scan) {
+    LayeredCursor(Scan scan, CursorOpener opener) {
+        this.opener = opener;
         this.scan = scan;
         this.visibleParts = scan.isEmpty() ? List.of() : List.of(scan);
     }
@@ -68,20 +80,17 @@ final class LayeredCursor implements RecordCursor {
         for (Scan part : visibleParts) {
             List<Segment> segments = run.listSegments(new KeyRange(part.start(), part.end()));
             for (Segment segment : scan.isReversed() ? segments.reversed() : segments) {
-                cursors.add(new ExtentCursor(segment.extent(), part, 0));
+                cursors.add(opener.openCursor(segment, part));
             }
         }
         addCursors(cursors);
         addRangeDeletions(run.listDeletions(new KeyRange(scan.start(), scan.end())));
     }
 
-    /** See {@link ExtentCursor} for {@code firstWindowBytes}. */
-    void addExtent(@Nullable Extent extent, int firstWindowBytes) {
-        if (extent != null) {
-            List<RecordCursor> cursors = new ArrayList<>(1);
-            visibleParts.forEach(part -> cursors.add(new ExtentCursor(extent, part, firstWindowBytes)));
-            addCursors(cursors);
-        }
+    void addExtent(Segment segment) {
+        List<RecordCursor> cursors = new ArrayList<>(1);
+        visibleParts.forEach(part -> cursors.add(opener.openCursor(segment, part)));
+        addCursors(cursors);
     }
 
     /** Returns the range deletions of all layers, within the scan. They may overlap. */
@@ -126,7 +135,7 @@ final class LayeredCursor implements RecordCursor {
 
     private void addCursors(List<RecordCursor> cursors) {
         if (!cursors.isEmpty()) {
-            layers.add(new Layer(layers.size(), cursors.iterator(), noKey));
+            layers.add(new Layer(layers.size(), new ArrayDeque<>(cursors), noKey));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.rangeview.storage.tablet;
 
+import java.util.ArrayList;
+import io.rangeview.storage.io.BlockDirectory;
+import io.rangeview.storage.io.BlockRead;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteSlice;
@@ -35,19 +38,39 @@ final class RowLookup {
         this.runs = set.listUnmergedRuns(tablet);
     }
 
+    /** Finishes {@code lookups}. In each round, all that need a block read it together. */
+    static void readValues(List<RowLookup> lookups, BlockDirectory directory) {
+        List<RowLookup> waitingLookups = new ArrayList<>(lookups);
+        waitingLookups.removeIf(RowLookup::searchIndexes);
+        while (!waitingLookups.isEmpty()) {
+            List<BlockRead> reads = waitingLookups.stream().map(RowLookup::planRead).toList();
+            directory.readBlocks(reads);
+            for (int index = 0; index < reads.size(); index++) {
+                waitingLookups.get(index).searchAwaitedBlock(reads.get(index).output());
+            }
+            waitingLookups.removeIf(RowLookup::searchIndexes);
+        }
+    }
+
     byte @Nullable [] readValue() {
-        while (!searchMemory()) {
-            Extent extent = requireNonNull(awaitedExtent);
-            byte[] bytes = new byte[extent.getIndex().getBlockLength(awaitedBlock)];
-            extent.readBytes(extent.getIndex().getBlockStart(awaitedBlock), bytes, bytes.length);
-            searchAwaitedBlock(bytes);
+        while (!searchIndexes()) {
+            BlockRead read = planRead();
+            read.file().readBytes(read.offset(), read.output(), read.length());
+            searchAwaitedBlock(read.output());
         }
         return value;
     }
 
     /** Passes the value to {@code result}, now or after its reads. Never blocks. */
     void queueReads(RowReadResult result, int keyIndex) {
-        if (searchMemory()) {
+        boolean hasResult;
+        try {
+            hasResult = searchIndexes();
+        } catch (RuntimeException exception) {
+            result.failReads(1, exception);
+            return;
+        }
+        if (hasResult) {
             result.setValue(keyIndex, value);
             return;
         }
@@ -71,18 +94,13 @@ final class RowLookup {
     }
 
     /** Returns false if the search awaits a block. */
-    private boolean searchMemory() {
+    private boolean searchIndexes() {
         while (!isFinished) {
             Extent extent = findNextExtent();
             if (extent != null && extent.getIndex().mayContainHash(keyHash)) {
-                int blockIndex = extent.getIndex().findBlock(key);
-                byte[] content = extent.findContent();
-                if (content == null) {
-                    awaitedExtent = extent;
-                    awaitedBlock = blockIndex;
-                    return false;
-                }
-                searchBlock(extent, blockIndex, content, extent.getIndex().getBlockStart(blockIndex));
+                awaitedExtent = extent;
+                awaitedBlock = extent.getIndex().findBlock(key);
+                return false;
             }
         }
         return true;
@@ -102,14 +120,16 @@ final class RowLookup {
         return layer == runs.size() ? tablet.delta() : tablet.main();
     }
 
+    private BlockRead planRead() {
+        Extent extent = requireNonNull(awaitedExtent);
+        int length = extent.getIndex().getBlockLength(awaitedBlock);
+        return extent.planRead(extent.getIndex().getBlockStart(awaitedBlock), length, new byte[length], 0);
+    }
+
     private void searchAwaitedBlock(byte[] bytes) {
         Extent extent = requireNonNull(awaitedExtent);
         extent.verifyBlock(awaitedBlock, bytes, 0);
-        searchBlock(extent, awaitedBlock, bytes, 0);
-    }
-
-    private void searchBlock(Extent extent, int blockIndex, byte[] bytes, int arrayOffset) {
-        block.setBytes(bytes, arrayOffset, extent.getIndex().getBlockLength(blockIndex));
+        block.setBytes(bytes, 0, extent.getIndex().getBlockLength(awaitedBlock));
         if (block.tryMoveToKey(key)) {
             isFinished = true;
             value = block.isDeletion()

@@ -4,25 +4,27 @@ import io.rangeview.schema.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What remains of the changes of one commit. The range deletions precede the records. Both lists are ascending and disjoint. */
-record Run(long number, List<KeyRange> deletions, List<Segment> segments) {
+/**
+ * What remains of the changes of one commit. The range deletions precede the records. Both lists are ascending and disjoint.
+ *
+ * @param byteCount the size of the segments, and an estimate for the deletions
+ */
+record Run(long number, List<KeyRange> deletions, List<Segment> segments, KeyHeads<Segment> heads, long byteCount) {
     private static final int DELETION_OVERHEAD_BYTES = 128;
+
+    Run(long number, List<KeyRange> deletions, List<Segment> segments) {
+        this(number, deletions, segments, new KeyHeads<>(segments, Segment::keys), countBytes(deletions, segments));
+    }
 
     boolean isEmpty() {
         return deletions.isEmpty() && segments.isEmpty();
     }
 
-    /** Estimates the heap that it takes. */
-    long countBytes() {
-        return segments.stream().mapToLong(each -> each.extent().getByteCount()).sum()
-                + deletions.stream()
-                        .mapToLong(keys -> keys.start().length + keys.end().length + DELETION_OVERHEAD_BYTES)
-                        .sum();
-    }
-
+    /** Returns the only segment that can have {@code key}. */
     @Nullable
     Segment findSegment(byte[] key) {
-        return SortedRanges.findElement(segments, Segment::keys, key);
+        int index = heads.findIndex(key);
+        return index < segments.size() ? segments.get(index) : null;
     }
 
     boolean isInDeletedRange(byte[] key) {
@@ -35,5 +37,12 @@ record Run(long number, List<KeyRange> deletions, List<Segment> segments) {
 
     List<KeyRange> listDeletions(KeyRange keys) {
         return SortedRanges.listOverlapping(deletions, deletion -> deletion, keys);
+    }
+
+    private static long countBytes(List<KeyRange> deletions, List<Segment> segments) {
+        return segments.stream().mapToLong(each -> each.extent().getByteCount()).sum()
+                + deletions.stream()
+                        .mapToLong(keys -> keys.start().length + keys.end().length + DELETION_OVERHEAD_BYTES)
+                        .sum();
     }
 }

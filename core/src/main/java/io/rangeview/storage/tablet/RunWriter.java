@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import java.util.function.LongConsumer;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CheckpointSource;
 import io.rangeview.storage.Family;
@@ -15,21 +16,21 @@ final class RunWriter {
     /** A run is absorbed only together with at least this fraction of its size, which bounds how often a row is written again. */
     private static final int MAX_SIZE_RATIO = 2;
 
-    /** The absorbed runs take at most this fraction of the memory for runs. */
+    /** The absorbed runs take at most this fraction of the size of all runs. */
     private static final int MAX_ABSORBED_DIVISOR = 8;
 
     private final TabletOptions options;
     private final ExtentWriter writer;
 
-    RunWriter(ExtentFiles files, TabletOptions options) {
+    RunWriter(ExtentFiles files, TabletOptions options, LongConsumer pacer) {
         this.options = options;
-        this.writer = createSegmentWriter(files, options);
+        this.writer = createSegmentWriter(files, options, pacer);
     }
 
-    /** Segments are searched in memory, so they have the smallest blocks. */
-    static ExtentWriter createSegmentWriter(ExtentFiles files, TabletOptions options) {
-        var writer = new ExtentWriter(files, true);
-        writer.setSizes(BlockFile.PAGE_BYTES, options.getSegmentBytes());
+    /** A read needs few rows of a segment, so it has the smallest blocks. */
+    static ExtentWriter createSegmentWriter(ExtentFiles files, TabletOptions options, LongConsumer pacer) {
+        var writer = new ExtentWriter(files, pacer);
+        writer.setLayout(BlockFile.PAGE_BYTES, options.getSegmentBytes(), true);
         return writer;
     }
 
@@ -55,7 +56,7 @@ final class RunWriter {
                     .keys()
                     .withEnd(tablets.get(endIndex - 1).keys().end());
             try (CheckpointSource.RecordCursor newRecords = source.openChangedRecords(Family.ROWS, keys)) {
-                var records = new LayeredCursor(new Scan(keys.start(), keys.end(), false, true));
+                var records = new LayeredCursor(new Scan(keys.start(), keys.end(), false, true), LayeredCursor.CursorOpener.STREAMING);
                 records.addNewestLayer(newRecords, SortedRanges.listOverlapping(sourceDeletions, each -> each, keys));
                 set.getRuns().subList(0, runCount).forEach(records::addRun);
                 while (records.next()) {
@@ -80,7 +81,7 @@ final class RunWriter {
         long totalBytes = 0;
         int count = 0;
         for (Run run : runs) {
-            long byteCount = run.countBytes();
+            long byteCount = run.byteCount();
             if ((count > 0 && byteCount > MAX_SIZE_RATIO * totalBytes)
                     || totalBytes + byteCount > options.runBytes() / MAX_ABSORBED_DIVISOR) {
                 break;

@@ -34,7 +34,13 @@ record Tablet(
         return delta == null ? 0 : delta.getByteCount();
     }
 
+    /** Adds the extents as the oldest layers of {@code records}. */
+    void addExtentsTo(LayeredCursor records) {
+        listExtents().forEachOrdered(records::addExtent);
+    }
+
+    /** The newest comes first. */
     Stream<Segment> listExtents() {
-        return Stream.of(main, delta).filter(Objects::nonNull).map(extent -> new Segment(keys, extent));
+        return Stream.of(delta, main).filter(Objects::nonNull).map(extent -> new Segment(keys, extent));
     }
 }

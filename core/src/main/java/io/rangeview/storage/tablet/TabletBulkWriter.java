@@ -29,12 +29,12 @@ final class TabletBulkWriter implements BulkWriter {
             BulkWriter wrappedWriter,
             BulkWriteTarget target,
             ExtentFiles files,
-            TabletOptions options,
+            ExtentWriter segmentWriter,
             Consumer<List<Segment>> runCommitter) {
         this.wrappedWriter = wrappedWriter;
         this.target = target;
         this.files = files;
-        this.segmentWriter = RunWriter.createSegmentWriter(files, options);
+        this.segmentWriter = segmentWriter;
         this.runCommitter = runCommitter;
     }
 

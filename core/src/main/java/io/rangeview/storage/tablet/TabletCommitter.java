@@ -74,7 +74,7 @@ final class TabletCommitter {
             Version running = next;
             Version version = running != null && running.flushNumber() == wrapped.getEpoch() ? running : current;
             if (version.flushNumber() == wrapped.getEpoch() && version.pin().tryAddReference()) {
-                return new TabletSnapshot(version.pin(), wrapped, version.epoch(), options.blockBytes());
+                return new TabletSnapshot(version.pin(), wrapped, version.epoch(), files);
             }
             wrapped.close();
         }

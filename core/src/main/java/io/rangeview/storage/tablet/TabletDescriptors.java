@@ -1,5 +1,9 @@
 package io.rangeview.storage.tablet;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.Map;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
@@ -37,12 +41,33 @@ final class TabletDescriptors {
     /** One record. */
     record Descriptor(byte[] key, byte[] value) {}
 
+    /** A run whose extents are not open yet. */
+    private record StoredRun(long number, List<KeyRange> deletions, Map<ExtentLocation, KeyRange> segments) {
+        StoredRun(long number) {
+            this(number, new ArrayList<>(), new LinkedHashMap<>());
+        }
+
+        void readPart(int type, KeyRange keys, ByteReader value, List<ExtentLocation> locations) {
+            if (type == DELETION) {
+                deletions.add(keys);
+            } else {
+                locations.add(ExtentLocation.readFrom(value));
+                segments.put(locations.getLast(), keys);
+            }
+        }
+
+        Run createRun(Map<ExtentLocation, Extent> extents) {
+            return new Run(number, deletions, segments.entrySet().stream().map(entry -> new Segment(entry.getValue(), Objects.requireNonNull(extents.get(entry.getKey())))).toList());
+        }
+    }
+
     private TabletDescriptors() {}
 
     /** Returns the stored set with its extents opened. It has no tablet if none was ever stored. */
     static TabletSet readSet(StoreReader store, ExtentFiles files, Path storeDirectory) {
-        List<Tablet> tablets = new ArrayList<>();
-        NavigableMap<Long, Run> runsByNumber = new TreeMap<>();
+        List<ExtentLocation> locations = new ArrayList<>();
+        List<Function<Map<ExtentLocation, Extent>, Tablet>> tabletFactories = new ArrayList<>();
+        NavigableMap<Long, StoredRun> runsByNumber = new TreeMap<>();
         long lastRunNumber = 0;
         KeyRange allKeys = TabletSet.getAllKeys();
         try (StoreIterator records = store.openIterator(Family.ROWS, allKeys.start(), allKeys.end(), false, true)) {
@@ -57,16 +82,16 @@ final class TabletDescriptors {
                 if (type == HEADER) {
                     lastRunNumber = readHeader(value, storeDirectory);
                 } else if (type == TABLET) {
-                    tablets.add(readTablet(readKeys(key, value), value, files));
+                    tabletFactories.add(readTablet(readKeys(key, value), value, locations));
                 } else {
-                    Run run = runsByNumber.computeIfAbsent(
-                            key.readLong(), number -> new Run(number, new ArrayList<>(), new ArrayList<>()));
-                    readRunPart(type, readKeys(key, value), value, run, files);
+                    runsByNumber.computeIfAbsent(key.readLong(), StoredRun::new).readPart(type, readKeys(key, value), value, locations);
                 }
             }
         }
+        Map<ExtentLocation, Extent> extents = files.openExtents(locations);
+        List<Tablet> tablets = tabletFactories.stream().map(factory -> factory.apply(extents)).toList();
         checkCoverage(tablets, storeDirectory);
-        return new TabletSet(tablets, List.copyOf(runsByNumber.descendingMap().values()), lastRunNumber);
+        return new TabletSet(tablets, runsByNumber.descendingMap().values().stream().map(run -> run.createRun(extents)).toList(), lastRunNumber);
     }
 
     static Descriptor encodeHeader(long lastRunNumber) {
@@ -121,19 +146,12 @@ final class TabletDescriptors {
         return new KeyRange(key.readRaw(key.getRemaining()), value.readBytes());
     }
 
-    private static Tablet readTablet(KeyRange keys, ByteReader value, ExtentFiles files) {
-        return new Tablet(
-                keys, value.readVarLong(), readExtent(value, files), readExtent(value, files), value.readVarLong());
-    }
-
-    private static void readRunPart(int type, KeyRange keys, ByteReader value, Run run, ExtentFiles files) {
-        if (type == DELETION) {
-            run.deletions().add(keys);
-        } else {
-            Extent extent = files.openExtent(ExtentLocation.readFrom(value));
-            extent.loadContent();
-            run.segments().add(new Segment(keys, extent));
-        }
+    private static Function<Map<ExtentLocation, Extent>, Tablet> readTablet(KeyRange keys, ByteReader value, List<ExtentLocation> locations) {
+        long runNumber = value.readVarLong();
+        ExtentLocation main = readLocation(value, locations);
+        ExtentLocation delta = readLocation(value, locations);
+        long deltaWrittenBytes = value.readVarLong();
+        return extents -> new Tablet(keys, runNumber, extents.get(main), extents.get(delta), deltaWrittenBytes);
     }
 
     private static void writeExtent(@Nullable Extent extent, ByteWriter value) {
@@ -143,8 +161,12 @@ final class TabletDescriptors {
         }
     }
 
-    private static @Nullable Extent readExtent(ByteReader value, ExtentFiles files) {
-        return value.readBoolean() ? files.openExtent(ExtentLocation.readFrom(value)) : null;
+    private static @Nullable ExtentLocation readLocation(ByteReader value, List<ExtentLocation> locations) {
+        if (!value.readBoolean()) {
+            return null;
+        }
+        locations.add(ExtentLocation.readFrom(value));
+        return locations.getLast();
     }
 
     private static void checkCoverage(List<Tablet> tablets, Path storeDirectory) {

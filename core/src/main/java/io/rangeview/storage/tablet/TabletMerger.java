@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import java.util.function.LongConsumer;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges the runs into the tablets, one tablet in each step, while the runs exceed their memory. It goes round in key order, so it always takes
+ * Merges the runs into the tablets, one tablet in each step, while the runs exceed their size. It goes round in key order, so it always takes
  * the tablet that has waited longest, and a run's segments are dropped one after the other. Tablets that a range deletion covers go first, and
  * at once. Thread-safe.
  *
@@ -41,6 +42,7 @@ final class TabletMerger {
     // The lock guards the other fields.
     private final ReentrantLock lock = new ReentrantLock(true);
     private final ExtentWriter writer;
+    private final SegmentCache segments = new SegmentCache();
     private final NavigableMap<byte[], Tablet> uncommittedTabletsByStart = new TreeMap<>(Arrays::compareUnsigned);
     private final Queue<byte[]> deletedTabletStarts = new ArrayDeque<>();
     private long uncommittedBytes;
@@ -50,11 +52,11 @@ final class TabletMerger {
     private long searchedRunNumber;
 
     /** A task of {@code executor} runs one step, which blocks on the disk. */
-    TabletMerger(TabletCommitter committer, ExtentFiles files, TabletOptions options, Executor executor) {
+    TabletMerger(TabletCommitter committer, ExtentFiles files, TabletOptions options, Executor executor, LongConsumer pacer) {
         this.committer = committer;
         this.options = options;
         this.executor = executor;
-        this.writer = new ExtentWriter(files, false);
+        this.writer = new ExtentWriter(files, pacer);
     }
 
     /** Never blocks. */
@@ -140,13 +142,14 @@ final class TabletMerger {
             TabletSet set = pin.getSet();
             int index = findDeletedTablet(set);
             boolean isInTurn = index == NO_TABLET;
-            index = isInTurn && set.getRunBytes() > options.runBytes() ? findTabletInTurn(set) : index;
+            index = isInTurn && set.getRunBytes() > options.computeRunBytes(set) ? findTabletInTurn(set) : index;
             if (index == NO_TABLET) {
+                segments.clearSegments();
                 return false;
             }
             byte[] laterStart = uncommittedTabletsByStart.higherKey(
                     set.getTablets().get(index).keys().start());
-            List<Tablet> tablets = new TabletRewrite(set, options, writer)
+            List<Tablet> tablets = new TabletRewrite(set, options, writer, segments)
                     .rewriteTablet(
                             index, laterStart == null ? set.getTablets().size() : set.findTabletIndex(laterStart));
             for (Tablet tablet : tablets) {

@@ -7,13 +7,22 @@ import io.rangeview.storage.io.BlockFile;
  *
  * @param blockBytes the usual size of a main extent's blocks: 4, 8, 12 or 16 KiB
  * @param tabletBytes a main extent above this size is split at its next merge
- * @param runBytes the heap for unmerged rows. Merges start above it, and a checkpoint that finds half as much again runs them itself
+ * @param runBytes the largest size of the runs at which merges start. A checkpoint that finds twice as much runs them itself
  * @param mergeBatchBytes how much the merger writes for one commit
  * @param fileBytes the size at which the next file starts; above the largest row
  * @param zoneBytes the unit in which disk space is taken and returned; a multiple of 4 KiB
  */
 public record TabletOptions(
         int blockBytes, int tabletBytes, long runBytes, long mergeBatchBytes, long fileBytes, int zoneBytes) {
+    /** The runs that a read meets on average. More make merges cheaper, and each costs a page one more block. */
+    private static final int MEAN_RUN_COUNT = 6;
+
+    /** Limits the runs of a small store to this fraction of it, for the disk space. */
+    private static final int MAX_RUN_DIVISOR = 4;
+
+    /** A page of 120 rows of 400 bytes then takes one window. */
+    private static final int FIRST_WINDOW_BLOCK_COUNT = 4;
+
     public TabletOptions {
         if (blockBytes <= 0 || blockBytes > Block.MAX_USUAL_BYTES || blockBytes % BlockFile.PAGE_BYTES != 0) {
             throw new IllegalArgumentException("blockBytes must be 4, 8, 12 or 16 KiB, got " + blockBytes);
@@ -25,13 +34,13 @@ public record TabletOptions(
     }
 
     /** Returns the options for rows that are read by key. */
-    public static TabletOptions forBaseRows(long runBytes) {
-        return create(4 << 10, runBytes);
+    public static TabletOptions forBaseRows(long checkpointBytes) {
+        return create(4 << 10, MEAN_RUN_COUNT * checkpointBytes);
     }
 
     /** Returns the options for rows that are read in pages. */
-    public static TabletOptions forViewRows(long runBytes) {
-        return create(16 << 10, runBytes);
+    public static TabletOptions forViewRows(long checkpointBytes) {
+        return create(16 << 10, MEAN_RUN_COUNT * checkpointBytes);
     }
 
     /** The size of a run's segments. Only a whole one is freed. */
@@ -39,8 +48,25 @@ public record TabletOptions(
         return tabletBytes / 4;
     }
 
+    /** Only then do main extents have filters, which save the read of an absent row. */
+    boolean isReadByKey() {
+        return blockBytes == BlockFile.PAGE_BYTES;
+    }
+
+    int getFirstWindowBytes() {
+        return FIRST_WINDOW_BLOCK_COUNT * blockBytes;
+    }
+
+    /** Returns the size above which the runs of {@code set} are merged. */
+    long computeRunBytes(TabletSet set) {
+        return Math.clamp(
+                Math.min(MEAN_RUN_COUNT * set.getLargestRunBytes(), set.getMainBytes() / MAX_RUN_DIVISOR),
+                runBytes / MEAN_RUN_COUNT,
+                runBytes);
+    }
+
     long getMaxRunBytes() {
-        return runBytes + runBytes / 2;
+        return 2 * runBytes;
     }
 
     private static TabletOptions create(int blockBytes, long runBytes) {

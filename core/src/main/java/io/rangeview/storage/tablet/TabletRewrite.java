@@ -24,8 +24,10 @@ final class TabletRewrite {
     private final TabletSet set;
     private final TabletOptions options;
     private final ExtentWriter writer;
+    private final SegmentCache segments;
 
-    TabletRewrite(TabletSet set, TabletOptions options, ExtentWriter writer) {
+    TabletRewrite(TabletSet set, TabletOptions options, ExtentWriter writer, SegmentCache segments) {
+        this.segments = segments;
         this.set = set;
         this.options = options;
         this.writer = writer;
@@ -42,7 +44,8 @@ final class TabletRewrite {
     /** Returns the tablets that replace the one at {@code index}, and perhaps later ones before {@code endIndex}. Their extents are not synced. */
     List<Tablet> rewriteTablet(int index, int endIndex) {
         Tablet tablet = set.getTablets().get(index);
-        LayeredCursor changes = set.openUnmergedRecords(tablet, createScan(tablet));
+        segments.retainSegments(tablet.keys());
+        LayeredCursor changes = openUnmergedRecords(tablet);
         Extent main = tablet.main();
         if (main != null && changes.listRangeDeletions().isEmpty()) {
             ChangeSize size = measureChanges(changes, main.getByteCount() / MAX_DELTA_DIVISOR);
@@ -59,6 +62,10 @@ final class TabletRewrite {
 
     private static Scan createScan(Tablet tablet) {
         return new Scan(tablet.keys().start(), tablet.keys().end(), false, true);
+    }
+
+    private LayeredCursor openUnmergedRecords(Tablet tablet) {
+        return set.openUnmergedRecords(tablet, createScan(tablet), (segment, scan) -> segment.keys().equals(tablet.keys()) ? new ExtentCursor(segment.extent(), scan) : segments.openCursor(segment, scan));
     }
 
     /** Stops above {@code maxBytes}. */
@@ -85,10 +92,12 @@ final class TabletRewrite {
     }
 
     private Tablet writeDelta(Tablet tablet) {
-        LayeredCursor records = set.openUnmergedRecords(tablet, createScan(tablet));
-        records.addExtent(tablet.delta(), 0);
+        LayeredCursor records = openUnmergedRecords(tablet);
+        if (tablet.delta() != null) {
+ records.addExtent(new Segment(tablet.keys(), tablet.delta()));
+}
         // A page has few of these records, and its first read should cover them wherever they start.
-        writer.setSizes(BlockFile.PAGE_BYTES, Integer.MAX_VALUE);
+        writer.setLayout(BlockFile.PAGE_BYTES, Integer.MAX_VALUE, true);
         while (records.next()) {
             writer.addRecord(records.getKey(), records.isDeletion() ? null : records.getValue());
         }
@@ -122,13 +131,14 @@ final class TabletRewrite {
         Tablet first = tablets.getFirst();
         // A tablet above its size is split near the middle. Another one may grow by half, which saves a small
         // remainder.
-        writer.setSizes(
+        writer.setLayout(
                 options.blockBytes(),
                 first.getMainBytes() > options.tabletBytes()
                         ? Math.min(options.tabletBytes(), (first.getMainBytes() + first.getDeltaBytes()) / 5 * 3)
-                        : options.tabletBytes() / 2 * 3);
+                        : options.tabletBytes() / 2 * 3, options.isReadByKey());
         for (Tablet tablet : tablets) {
-            LayeredCursor records = set.openRecords(tablet, createScan(tablet), options.blockBytes());
+            LayeredCursor records = openUnmergedRecords(tablet);
+ tablet.addExtentsTo(records);
             while (records.next()) {
                 if (!records.isDeletion()) {
                     writer.addRecord(records.getKey(), records.getValue());

@@ -9,22 +9,27 @@ import java.util.stream.Stream;
 
 /** The tablets and runs of one commit. Immutable. */
 final class TabletSet {
-    /** A page of 120 rows of 350 bytes then takes one read. */
-    private static final int FIRST_WINDOW_BLOCK_COUNT = 4;
-
     private final List<Tablet> tablets;
     private final List<Run> runs;
     private final long lastRunNumber;
     private final long runBytes;
     private final long newestRunBytes;
+    private final KeyHeads<Tablet> heads;
+    private final long mainBytes;
 
     /** {@code tablets} ascend and cover {@link #getAllKeys}, and {@code runs} has the newest first. */
     TabletSet(List<Tablet> tablets, List<Run> runs, long lastRunNumber) {
+        this(tablets, new KeyHeads<>(tablets, Tablet::keys), tablets.stream().mapToLong(Tablet::getMainBytes).sum(), runs, lastRunNumber);
+    }
+
+    private TabletSet(List<Tablet> tablets, KeyHeads<Tablet> heads, long mainBytes, List<Run> runs, long lastRunNumber) {
         this.tablets = tablets;
+        this.heads = heads;
+        this.mainBytes = mainBytes;
         this.runs = runs;
         this.lastRunNumber = lastRunNumber;
-        this.runBytes = runs.stream().mapToLong(Run::countBytes).sum();
-        this.newestRunBytes = runs.isEmpty() ? 0 : runs.getFirst().countBytes();
+        this.runBytes = runs.stream().mapToLong(Run::byteCount).sum();
+        this.newestRunBytes = runs.isEmpty() ? 0 : runs.getFirst().byteCount();
     }
 
     static KeyRange getAllKeys() {
@@ -47,13 +52,28 @@ final class TabletSet {
         return runBytes;
     }
 
+    long getMainBytes() {
+        return mainBytes;
+    }
+
+    long getLargestRunBytes() {
+        return runs.stream().mapToLong(Run::byteCount).max().orElse(0);
+    }
+
     long getNewestRunBytes() {
         return newestRunBytes;
     }
 
     /** Returns the number of tablets for a key above them all. */
     int findTabletIndex(byte[] key) {
-        return SortedRanges.findIndex(tablets, Tablet::keys, key);
+        return heads.findIndex(key);
+    }
+
+    /** Returns the tablet at which {@code scan} begins. It is not empty. */
+    Tablet findFirstTablet(Scan scan) {
+        return scan.isReversed()
+                ? listTablets(new KeyRange(scan.start(), scan.end())).getLast()
+                : tablets.get(findTabletIndex(scan.start()));
     }
 
     List<Tablet> listTablets(KeyRange keys) {
@@ -77,18 +97,10 @@ final class TabletSet {
     }
 
     /** Returns a cursor over the changes of {@code tablet} that its extents lack. */
-    LayeredCursor openUnmergedRecords(Tablet tablet, Scan scan) {
+    LayeredCursor openUnmergedRecords(Tablet tablet, Scan scan, LayeredCursor.CursorOpener opener) {
         KeyRange keys = tablet.keys().intersect(new KeyRange(scan.start(), scan.end()));
-        var cursor = new LayeredCursor(scan.withBounds(keys.start(), keys.end()));
+        var cursor = new LayeredCursor(scan.withBounds(keys.start(), keys.end()), opener);
         listUnmergedRuns(tablet).forEach(cursor::addRun);
-        return cursor;
-    }
-
-    /** Returns a cursor over all records of {@code tablet}, with some deletions. */
-    LayeredCursor openRecords(Tablet tablet, Scan scan, int blockBytes) {
-        LayeredCursor cursor = openUnmergedRecords(tablet, scan);
-        cursor.addExtent(tablet.delta(), blockBytes);
-        cursor.addExtent(tablet.main(), FIRST_WINDOW_BLOCK_COUNT * blockBytes);
         return cursor;
     }
 
@@ -97,7 +109,7 @@ final class TabletSet {
         List<Run> newRuns = Stream.concat(Stream.of(run), runs.stream().skip(replacedCount))
                 .filter(each -> !each.isEmpty())
                 .toList();
-        return new TabletSet(tablets, newRuns, run.number());
+        return new TabletSet(tablets, heads, mainBytes, newRuns, run.number());
     }
 
     /** Returns this set with the ascending {@code mergedTablets} in place of those with the same keys, and without the obsolete parts of runs. */
@@ -123,7 +135,7 @@ final class TabletSet {
         return Stream.concat(
                         listTablets(keys).stream().flatMap(Tablet::listExtents),
                         runs.stream().flatMap(run -> run.listSegments(keys).stream()))
-                .map(segment -> segment.extent().getIndex())
+                .map(Segment::extent).filter(Extent::hasIndex).map(Extent::getIndex)
                 .mapToLong(index -> index.getBlockStart(index.findBlock(keys.end()) + 1)
                         - index.getBlockStart(index.findBlock(keys.start())))
                 .sum();

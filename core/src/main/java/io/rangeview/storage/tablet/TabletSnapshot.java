@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -20,20 +21,20 @@ final class TabletSnapshot implements TierSnapshot {
     private final TabletVersions.Pin pin;
     private final TierSnapshot wrapped;
     private final long epoch;
-    private final int blockBytes;
+    private final ExtentFiles files;
     private final ReferenceCounter references = new ReferenceCounter();
 
     /** Takes over one reference each of {@code pin} and {@code wrapped}. */
-    TabletSnapshot(TabletVersions.Pin pin, TierSnapshot wrapped, long epoch, int blockBytes) {
+    TabletSnapshot(TabletVersions.Pin pin, TierSnapshot wrapped, long epoch, ExtentFiles files) {
         this.pin = pin;
         this.wrapped = wrapped;
         this.epoch = epoch;
-        this.blockBytes = blockBytes;
+        this.files = files;
     }
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return family == Family.ROWS ? startLookup(key).readValue() : wrapped.get(family, key);
+        return family == Family.ROWS ? new RowLookup(pin.getSet(), checkKey(key)).readValue() : wrapped.get(family, key);
     }
 
     @Override
@@ -47,20 +48,35 @@ final class TabletSnapshot implements TierSnapshot {
                 && (pinnedKeys == null || !pinnedKeys.intersect(keys).equals(keys))) {
             throw new IllegalArgumentException("the snapshot cannot read the rows in " + keys);
         }
-        return new TabletIterator(pin.addReference(), new Scan(start, end, isReversed, isBulkScan), blockBytes);
+        if (!isBulkScan && keys.isSingleKey()) {
+            return new SingleKeyIterator(start, get(family, start));
+        }
+        return new TabletIterator(pin.addReference(), files, new Scan(keys.start(), keys.end(), isReversed, isBulkScan), files.getOptions().getFirstWindowBytes());
+    }
+
+    @Override
+    public List<byte @Nullable []> readRows(List<byte[]> keys) {
+        List<RowLookup> lookups = keys.stream().map(key -> new RowLookup(pin.getSet(), checkKey(key))).toList();
+        RowLookup.readValues(lookups, files.getDirectory());
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        lookups.forEach(lookup -> values.add(lookup.readValue()));
+        return values;
     }
 
     @Override
     public void queueRowReads(KeyBatch keys, ReadCallback callback) {
-        List<RowLookup> lookups = new ArrayList<>(keys.getKeyCount());
+        byte[][] copiedKeys = new byte[keys.getKeyCount()][];
         var key = new ByteSlice();
-        for (int index = 0; index < keys.getKeyCount(); index++) {
-            lookups.add(startLookup(keys.getKey(index, key).toByteArray()));
+        for (int index = 0; index < copiedKeys.length; index++) {
+            copiedKeys[index] = checkKey(keys.getKey(index, key).toByteArray());
         }
-        var result = new RowReadResult(lookups.size(), callback);
-        for (int index = 0; index < lookups.size(); index++) {
-            lookups.get(index).queueReads(result, index);
-        }
+        var result = new RowReadResult(copiedKeys.length, callback);
+        // The indexes and filters are seldom in the processor's caches, and the caller is a loop.
+        files.getDirectory().executeBeforeReads(() -> {
+            for (int index = 0; index < copiedKeys.length; index++) {
+                new RowLookup(pin.getSet(), copiedKeys[index]).queueReads(result, index);
+            }
+        });
     }
 
     @Override
@@ -100,7 +116,7 @@ final class TabletSnapshot implements TierSnapshot {
                 pin.openNarrowedPin(rangesByFamily.getOrDefault(Family.ROWS, List.of())),
                 wrapped.openNarrowedSnapshot(rangesByFamily),
                 epoch,
-                blockBytes);
+files);
     }
 
     @Override
@@ -111,10 +127,10 @@ final class TabletSnapshot implements TierSnapshot {
         }
     }
 
-    private RowLookup startLookup(byte[] key) {
+    private byte[] checkKey(byte[] key) {
         if (SortedRanges.findElement(pin.getKeys(), each -> each, key) == null) {
             throw new IllegalArgumentException("the snapshot cannot read the row " + KeyRange.ofKey(key));
         }
-        return new RowLookup(pin.getSet(), key);
+        return key;
     }
 }

@@ -23,8 +23,15 @@ import java.util.random.RandomGenerator;
 
 /** Keeps the rows of one store in tablets, and its other families in a wrapped tier. It has no files for single ranges. See the package. */
 public final class TabletTier implements DiskTier {
-    /** Merges start at two thirds of the limit of the runs. */
-    private static final double GROWING_RUN_FRACTION = 0.8;
+    /** Spreads the writes over time. */
+    @FunctionalInterface
+    public interface WritePacer {
+        /** May block, before a merge or else a commit writes {@code byteCount} bytes. */
+        void waitForWrite(long byteCount, boolean isMerge);
+    }
+
+    /** Merges start at half of the limit of the runs. */
+    private static final double GROWING_RUN_FRACTION = 0.6;
 
     /** Overwritten rows stay in the main extents until the delta extents reach this fraction of them. */
     private static final int MAX_OVERWRITTEN_DIVISOR = 3;
@@ -35,13 +42,13 @@ public final class TabletTier implements DiskTier {
     private final TabletCommitter committer;
     private final TabletMerger merger;
     private final RunWriter runWriter;
+    private final LongConsumer runPacer;
 
     /**
-     * Opens or creates the tablets, and reads their indexes and runs. Takes over {@code wrappedTier}, which has had no checkpoint since it was opened.
+     * Opens or creates the tablets, and reads their indexes. Takes over {@code wrappedTier}, which has had no checkpoint since it was opened.
      *
      * @param random gives the ids of extents, so it must differ at each start
      * @param mergeExecutor runs tasks that block on the disk, never within {@code execute}
-     * @param writePacer gets the number of bytes that are written next, and may block
      * @throws CorruptionException if a file is missing or damaged
      */
     public TabletTier(
@@ -50,10 +57,10 @@ public final class TabletTier implements DiskTier {
             TabletOptions options,
             RandomGenerator random,
             Executor mergeExecutor,
-            LongConsumer writePacer) {
+            WritePacer pacer) {
         this.wrappedTier = wrappedTier;
         this.options = options;
-        this.files = new ExtentFiles(directory, options, random, writePacer);
+        this.files = new ExtentFiles(directory, options, random);
         try (TierSnapshot descriptors = wrappedTier.getSnapshot()) {
             files.openFiles();
             this.committer = new TabletCommitter(
@@ -63,8 +70,9 @@ public final class TabletTier implements DiskTier {
             wrappedTier.close();
             throw exception;
         }
-        this.merger = new TabletMerger(committer, files, options, mergeExecutor);
-        this.runWriter = new RunWriter(files, options);
+        this.merger = new TabletMerger(committer, files, options, mergeExecutor, byteCount -> pacer.waitForWrite(byteCount, true));
+        this.runPacer = byteCount -> pacer.waitForWrite(byteCount, false);
+ this.runWriter = new RunWriter(files, options, runPacer);
     }
 
     @Override
@@ -86,7 +94,7 @@ public final class TabletTier implements DiskTier {
 
     @Override
     public BulkWriter openBulkWriter(RangeBounds range, BulkWriteTarget target) {
-        return new TabletBulkWriter(wrappedTier.openBulkWriter(range, target), target, files, options, this::commitRun);
+        return new TabletBulkWriter(wrappedTier.openBulkWriter(range, target), target, files, RunWriter.createSegmentWriter(files, options, runPacer), this::commitRun);
     }
 
     @Override

@@ -93,7 +93,6 @@ final class TabletVersions {
     /** Takes over the extents that the durable {@code version} has removed. */
     synchronized void retireExtents(List<Segment> segments, long version) {
         for (Segment segment : segments) {
-            segment.extent().releaseContent();
             removedExtents.add(new RemovedExtent(segment, version));
         }
     }

@@ -72,7 +72,7 @@ public final class RocksTiers implements AutoCloseable {
         this.disk = disk;
         this.cache = new LRUCache(blockCacheBytes, 3, false, INDEX_CACHE_FRACTION);
         this.pacer = new FlushPacer();
-        this.tablets = new TabletTiers(pacer::waitForBlobWrite);
+        this.tablets = new TabletTiers(pacer::waitForExtentWrite);
         this.compactionSpace = new CompactionSpace();
         updateCompactionSpace();
         RocksTier openedTier = null;
@@ -107,7 +107,7 @@ public final class RocksTiers implements AutoCloseable {
 
     /** As {@link #openBaseTier}. */
     public DiskTier openViewTier() {
-        return tablets.openTier(viewTier, TabletOptions.forViewRows(3 * checkpointBytes / 2), TabletTiers.isRequested());
+        return tablets.openTier(viewTier, TabletOptions.forViewRows(checkpointBytes), TabletTiers.isRequested());
     }
 
     /** Declares that the data directory durably refuses builds without {@code featureVersion}, so that new stores may have its format. */

@@ -29,13 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class TabletTiers implements AutoCloseable {
     public static final String MERGE_THREAD_NAME = "tablet-merge";
 
-    private final LongConsumer writePacer;
+    private final TabletTier.WritePacer writePacer;
     private final List<ExecutorService> mergeThreads = new ArrayList<>();
     private volatile boolean allowsNewStores;
     private @Nullable BlockReader reader;
 
-    /** {@code writePacer} gets the number of bytes that are written next, and may block. */
-    TabletTiers(LongConsumer writePacer) {
+    TabletTiers(TabletTier.WritePacer writePacer) {
         this.writePacer = writePacer;
     }
 

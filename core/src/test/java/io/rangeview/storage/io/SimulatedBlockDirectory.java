@@ -100,6 +100,15 @@ public final class SimulatedBlockDirectory implements BlockDirectory {
     }
 
     @Override
+    public void readBlocks(List<BlockRead> reads) {
+        for (BlockRead read : reads) {
+            byte[] bytes = new byte[read.length()];
+            read.file().readBytes(read.offset(), bytes, bytes.length);
+            System.arraycopy(bytes, 0, read.output(), read.outputOffset(), bytes.length);
+        }
+    }
+
+    @Override
     public void syncNames() {
         runOperation(Operation.SYNC_NAMES, unsyncedNames::clear);
     }

@@ -36,7 +36,7 @@ final class TabletFixture {
     }
 
     TabletTier openTier(SimulatedCommitTier wrapped, SimulatedBlockDirectory files, Queue<Runnable> mergeTasks) {
-        return new TabletTier(wrapped, files, options, random.split(), mergeTasks::add, _ -> {});
+        return new TabletTier(wrapped, files, options, random.split(), mergeTasks::add, (_, _) -> {});
     }
 
     void restartAfterPowerLoss() {

@@ -160,7 +160,7 @@ final class TabletMergerTest {
         var isWriting = new AtomicBoolean(true);
         try (ExecutorService threads = Executors.newFixedThreadPool(4);
                 var tier = new TabletTier(
-                        new SimulatedCommitTier(), directory, OPTIONS, fixture.random.split(), threads, _ -> {})) {
+                        new SimulatedCommitTier(), directory, OPTIONS, fixture.random.split(), threads, (_, _) -> {})) {
             List<CompletableFuture<Void>> readers = IntStream.range(0, 3)
                     .mapToObj(_ -> CompletableFuture.runAsync(() -> checkSums(tier, isWriting), threads))
                     .toList();

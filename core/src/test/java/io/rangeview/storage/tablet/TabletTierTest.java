@@ -47,7 +47,7 @@ class TabletTierTest {
         protected DiskTier openTier() {
             wrappedTier = wrappedTier.reopenTier();
             directory = directory.copyAfterPowerLoss(random);
-            return new TabletTier(wrappedTier, directory, OPTIONS, random.split(), tasks::add, _ -> {});
+            return new TabletTier(wrappedTier, directory, OPTIONS, random.split(), tasks::add, (_, _) -> {});
         }
     }
 
@@ -64,7 +64,7 @@ class TabletTierTest {
             tiers = new RocksTiers(directory, 1 << 20, 8 << 20, 1 << 30, DiskReservations.createBlocking(directory));
             reader = BlockReader.openReader();
             var files = new DirectDirectory(directory.resolve("view"), reader);
-            return new TabletTier(tiers.getViewTier(), files, OPTIONS, random.split(), tasks::add, _ -> {});
+            return new TabletTier(tiers.getViewTier(), files, OPTIONS, random.split(), tasks::add, (_, _) -> {});
         }
 
         @Test

@@ -78,7 +78,6 @@ public final class TierBenchmark {
         boolean usesTablets = arguments[1].equals("tablets");
         boolean isBase = arguments[2].equals("base");
         long checkpointBytes = Long.parseLong(arguments[5]) << 20;
-        long runBytes = Long.parseLong(arguments[6]) << 20;
         Path storeDirectory = directory.resolve(isBase && !usesTablets ? "base" : "view");
         try (var tiers = new RocksTiers(
                         directory,
@@ -93,10 +92,10 @@ public final class TierBenchmark {
                         ? new TabletTier(
                                 tiers.getViewTier(),
                                 new DirectDirectory(storeDirectory, reader),
-                                isBase ? TabletOptions.forBaseRows(runBytes) : TabletOptions.forViewRows(runBytes),
+                                isBase ? TabletOptions.forBaseRows(checkpointBytes) : TabletOptions.forViewRows(checkpointBytes),
                                 new SplittableRandom(),
                                 merges,
-                                _ -> {})
+                                (_, _) -> {})
                         : isBase ? tiers.getBaseTier() : tiers.getViewTier()) {
             var benchmark = new TierBenchmark(tiers, tier, storeDirectory, Integer.parseInt(arguments[4]));
             benchmark.measureWrites((int) (checkpointBytes / ROW_BYTES), arguments[3].equals("skewed"));
