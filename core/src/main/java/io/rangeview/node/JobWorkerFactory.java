@@ -1,5 +1,8 @@
 package io.rangeview.node;
 
+import java.util.stream.IntStream;
+import io.rangeview.storage.Store;
+import io.rangeview.repair.FileScrub;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.backup.ArchiveWorker;
@@ -61,7 +64,14 @@ record JobWorkerFactory(
         RepairPhase phase = job.phase() == 0
                 ? new BaseRepairPhase(nodeId, shard::getMetadata, scrubbers, digests, job.specification(), findings)
                 : new ViewRepairPhase(nodeId, shard::getMetadata, createViewScrubber(), views, job, findings, cpuCount);
-        return new RepairWorker(shard.getRuntime(), job, phase, findings, shard.getMetadata(), cpuCount);
+        return new RepairWorker(shard.getRuntime(), job, phase, createFileScrub(job), findings, shard.getMetadata(), cpuCount);
+    }
+
+    /** A repair of some ranges does not read the files of all. */
+    private FileScrub createFileScrub(Job job) {
+        Store store = job.phase() == 0 ? backupEnvironment.baseStore() : shared.viewStorage().getStore();
+        boolean hasAllRanges = IntStream.range(0, shard.getMetadata().identity().rangeCount()).allMatch(job.specification()::containsRange);
+        return new FileScrub(shard.getRuntime().backgroundWorkers(), new ScrubPacer(shard.getMaintenanceBudget(), shard.getFaults()), hasAllRanges ? store.openFileCheck() : null);
     }
 
     private ViewScrubber createViewScrubber() {

@@ -37,6 +37,7 @@ public final class RepairWorker implements JobWorker {
     private final ShardRuntime runtime;
     private final Job job;
     private final RepairPhase phase;
+    private final FileScrub fileScrub;
     private final RepairFindings findings;
     private final int maxAttemptCount;
     private final List<List<Long>> initialReplicas;
@@ -54,12 +55,14 @@ public final class RepairWorker implements JobWorker {
             ShardRuntime runtime,
             Job job,
             RepairPhase phase,
+            FileScrub fileScrub,
             RepairFindings findings,
             ClusterMetadata metadata,
             int cpuCount) {
         this.runtime = runtime;
         this.job = job;
         this.phase = phase;
+        this.fileScrub = fileScrub;
         this.findings = findings;
         this.maxAttemptCount = job.isAutomatic() ? 1 : Math.max(MIN_PARALLELISM, cpuCount);
         this.initialReplicas = listReplicas(metadata);
@@ -76,8 +79,11 @@ public final class RepairWorker implements JobWorker {
         List<Long> unitIds = phase.listUnitIds(metadata);
         reconcileUnits(unitIds);
         startAttempts();
+        fileScrub.setEnabled(true);
+        // The last unit is reported only together with the files.
+        long maxReportedCount = Math.max(0, unitIds.size() - (fileScrub.isFinished() ? 0 : 1));
         Runnable report = () -> callback.accept(findings.createProgress(
-                job.phase(), unitIds.stream().filter(durableUnitIds::contains).toList(), unitIds.size()));
+                job.phase(), unitIds.stream().filter(durableUnitIds::contains).limit(maxReportedCount).toList(), unitIds.size()));
         boolean isCheckpointDue = finishedUnitIds.size() == unitIds.size()
                 || runtime.getNowNanos() - lastCheckpointNanos >= CHECKPOINT_INTERVAL_NANOS;
         if (durableUnitIds.size() == finishedUnitIds.size() || !isCheckpointDue) {
@@ -95,6 +101,7 @@ public final class RepairWorker implements JobWorker {
     @Override
     public void suspend() {
         readyUnitIds.clear();
+        fileScrub.setEnabled(false);
         stallStartNanos = null;
     }
 

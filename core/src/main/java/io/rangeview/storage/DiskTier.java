@@ -1,5 +1,7 @@
 package io.rangeview.storage;
 
+import java.util.function.LongSupplier;
+import java.util.List;
 import io.rangeview.schema.KeyRange;
 import java.util.function.LongFunction;
 
@@ -82,6 +84,11 @@ public interface DiskTier extends AutoCloseable {
     /** See {@link Store#estimateOverwriteBytes}. */
     default long estimateOverwriteBytes(KeyRange keys) {
         return 0;
+    }
+
+    /** Returns the steps of a {@link FileCheck}, which pin nothing. Each skips a file that has become obsolete, and returns the bytes that it has read. */
+    default List<LongSupplier> listFileChecks() {
+        return List.of();
     }
 
     /** See {@link Store#setRangeHandler}. */

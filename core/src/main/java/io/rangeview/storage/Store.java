@@ -90,6 +90,11 @@ public interface Store extends StoreReader {
     /** Makes the deletions of key ranges in the next minutes free their large cells, also from files that other keys share. Never blocks. */
     default void reclaimNextRangeDeletions() {}
 
+    /** Returns null if the store has no files. Never blocks. */
+    default @Nullable FileCheck openFileCheck() {
+        return null;
+    }
+
     /** Returns a recent size of the store's files. Never blocks. */
     long getDiskBytes();
 

@@ -164,6 +164,15 @@ final class BlobFiles implements AutoCloseable {
         return List.copyOf(files.values());
     }
 
+    /** @throws CorruptionException if a file has been deleted from the directory */
+    void checkFilesExist() {
+        for (BlobFile file : listCurrentFiles()) {
+            if (Files.notExists(file.path()) && listCurrentFiles().contains(file)) {
+                throw new CorruptionException(file.path() + " is missing").confineToStore(directory);
+            }
+        }
+    }
+
     long getByteCount() {
         return filesByNumber.values().stream().mapToLong(BlobFile::byteCount).sum();
     }

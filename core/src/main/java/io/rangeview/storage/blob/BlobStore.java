@@ -1,5 +1,7 @@
 package io.rangeview.storage.blob;
 
+import java.util.ArrayList;
+import io.rangeview.storage.rocks.TableFileChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -317,6 +319,16 @@ public final class BlobStore implements AutoCloseable {
 
     public Backlog getCompactionBacklog() {
         return database.getCompactionBacklog();
+    }
+
+    /** See {@link io.rangeview.storage.DiskTier#listFileChecks}. No cache has the values of blob files, so scans find their other damage. */
+    public List<LongSupplier> listFileChecks() {
+        List<LongSupplier> checks = new ArrayList<>(TableFileChecks.listChecks(database));
+        checks.add(() -> {
+            files.checkFilesExist();
+            return 0;
+        });
+        return checks;
     }
 
     public BlobUsage getBlobUsage() {

@@ -1,5 +1,6 @@
 package io.rangeview.storage.resident;
 
+import io.rangeview.storage.FileCheck;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.runtime.ThreadPriority;
@@ -215,6 +216,11 @@ public final class ResidentStore implements Stores, AutoCloseable {
     @Override
     public void reclaimNextRangeDeletions() {
         tier.reclaimNextRangeDeletions();
+    }
+
+    @Override
+    public FileCheck openFileCheck() {
+        return new FileCheck(tier::listFileChecks);
     }
 
     @Override

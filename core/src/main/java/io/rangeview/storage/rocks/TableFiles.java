@@ -36,10 +36,8 @@ public final class TableFiles implements AutoCloseable {
 
         /** Reads the whole file. */
         public boolean isIntact() {
-            try (Options options = new Options();
-                    SstFileReader reader = new SstFileReader(options)) {
-                reader.open(path.toString());
-                reader.verifyChecksum();
+            try {
+ TableFileChecks.verifyChecksums(path);
                 return true;
             } catch (RocksDBException _) {
                 return false;
@@ -72,9 +70,7 @@ public final class TableFiles implements AutoCloseable {
         for (Family family : Family.values()) {
             for (LevelMetaData level : store.listLevels(family)) {
                 for (SstFileMetaData file : level.files()) {
-                    Path path = store.getDirectory()
-                            .resolve(Path.of(file.fileName()).getFileName());
-                    files.add(new TableFile(path, family, level.level(), file.smallestKey(), file.largestKey()));
+                    files.add(new TableFile(TableFileChecks.getPath(store, file), family, level.level(), file.smallestKey(), file.largestKey()));
                 }
             }
         }

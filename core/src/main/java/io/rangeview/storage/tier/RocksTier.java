@@ -1,5 +1,7 @@
 package io.rangeview.storage.tier;
 
+import io.rangeview.storage.StorageException;
+import java.util.function.LongSupplier;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.BulkWriteTarget;
@@ -188,6 +190,15 @@ public final class RocksTier implements CommitTier {
     }
 
     @Override
+    public List<LongSupplier> listFileChecks() {
+        return router.readRouted(
+                routing -> routing.listAllStores().stream()
+                        .flatMap(store -> store.listFileChecks().stream().<LongSupplier>map(check -> () -> runFileCheck(store, check)))
+                        .toList(),
+                _ -> {});
+    }
+
+    @Override
     public void setRangeHandler(RangeHandler handler) {
         sharedStore.setRangeHandler(handler);
     }
@@ -224,6 +235,17 @@ public final class RocksTier implements CommitTier {
             router.ingestRows(range, rows);
             releaseSharedSnapshot();
         });
+    }
+
+    private long runFileCheck(BlobStore store, LongSupplier check) {
+        try {
+            return check.getAsLong();
+        } catch (StorageException exception) {
+            if (router.getRouting().listAllStores().contains(store)) {
+                throw exception;
+            }
+            return 0; // Its range has moved, or has got another store.
+        }
     }
 
     private void beginWrites() {
